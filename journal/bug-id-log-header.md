@@ -8,6 +8,6 @@
 
 **Fix.** It writes a damaged header anew with the salt of the executor's open handle, and also appends the pages of a truncated file.
 
-**Cost.** None known: it runs only in that repair. A deleted file still needs a restart, which executes the log from block 1.
+**Cost.** None known: it runs only in that repair. For a deleted file, see `bug-deleted-id-log.md`.
 
 **Test.** `history::the_rebuild_repairs_the_header_and_the_end_of_a_file_of_the_id_log`.

@@ -4,6 +4,9 @@
 //! Only execution from a proved state adds a header (T1), and no backup holds one. The file
 //! `headers-<first height>.dat` is a map from height to header, for [`FILE_HEIGHT_COUNT`] heights. It
 //! is written before the checkpoint that covers its blocks, and exists only while it has an entry.
+//!
+//! A read error may pass, so an unreadable file is not replaced. The file with the next number then takes
+//! the new headers of those heights, until a save can read and merge both.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,7 +16,7 @@ use dimora_types::{BlockHeader, Height};
 use parking_lot::Mutex;
 
 use crate::directory::{DataDirectory, NamePattern};
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError, catch_damage};
 use crate::log::LogReader;
 use crate::unconfirmed::UnconfirmedHeights;
 
@@ -95,8 +98,9 @@ impl HeaderStore {
         if let Some(header) = self.unsaved.lock().get(&height) {
             return Ok(Some(*header));
         }
-        let headers = self.load_file(compute_first_height(height))?;
-        Ok(headers.and_then(|mut headers| headers.remove(&height)))
+        let files = self.load_files(compute_first_height(height))?;
+        let mut newest_first = files.iter().rev().flatten();
+        Ok(newest_first.find_map(|headers| headers.get(&height).copied()))
     }
 
     /// Makes the inserted headers durable, except those whose certificate is durable in `log`. An
@@ -120,19 +124,25 @@ impl HeaderStore {
         // The last headers of the previous save have usually got their certificates since.
         let heights = unsaved.keys().flat_map(|height| [height - 1, *height]);
         for first_height in heights.map(compute_first_height).collect::<BTreeSet<_>>() {
-            let stored = self.load_file(first_height)?;
+            let files = self.load_files(first_height)?;
+            let kept_count = files.iter().rposition(is_unreadable).map_or(0, |it| it + 1);
+            let kept_count = kept_count.min(FILE_HEIGHT_COUNT as usize - 1);
+            let (number, stored) = (first_height + kept_count as u64, &files[kept_count..]);
             let added = unsaved.range(first_height..first_height + FILE_HEIGHT_COUNT);
             let mut headers = Headers::new();
-            for (&height, &header) in stored.iter().flatten().chain(added) {
+            for (&height, &header) in stored.iter().flatten().flatten().chain(added) {
                 if !has_certificate(height)? {
                     headers.insert(height, header);
                 }
             }
-            let name = HEADER_NAMES.format_name(first_height);
+            let name = HEADER_NAMES.format_name(number);
             if headers.is_empty() {
                 self.directory.remove_file(&name)?;
-            } else if stored.as_ref() != Some(&headers) {
+            } else if !matches!(stored.first(), Some(Ok(first)) if *first == headers) {
                 self.directory.write_value(&name, &headers)?;
+            }
+            for merged_number in (number + 1..first_height + files.len() as u64).rev() {
+                (self.directory).remove_file(&HEADER_NAMES.format_name(merged_number))?;
             }
         }
         let is_saved = |height: &Height| unsaved.contains_key(height);
@@ -148,19 +158,56 @@ impl HeaderStore {
             .try_for_each(|height| (self.directory).remove_file(&HEADER_NAMES.format_name(height)))
     }
 
-    /// Reads every file, so that damage is found before a header is needed.
-    pub fn scrub_files(&self) -> Result<()> {
-        let mut first_heights = self.directory.list_numbers(HEADER_NAMES)?.into_iter();
-        first_heights.try_for_each(|height| self.load_file(height).map(drop))
+    /// Reads every file, so that damage is found before a header is needed. Returns the numbers of the
+    /// damaged and the unreadable ones.
+    pub fn scrub_files(&self) -> Result<Vec<u64>> {
+        let mut damaged_numbers = Vec::new();
+        for number in self.directory.list_numbers(HEADER_NAMES)? {
+            damaged_numbers.extend(self.load_file(number)?.err().map(|_| number));
+        }
+        Ok(damaged_numbers)
     }
 
-    /// Returns `None` if the file is damaged.
-    fn load_file(&self, first_height: Height) -> Result<Option<Headers>> {
-        let name = HEADER_NAMES.format_name(first_height);
-        let headers = tolerate_damage(read_headers(&self.directory, &name))?;
-        (self.has_lost_headers).fetch_or(headers.is_none(), Ordering::Relaxed);
+    /// Empties the files of `numbers` that are still damaged or unreadable. All headers must have been
+    /// derived and saved since [`Self::scrub_files`] returned `numbers`.
+    pub fn clear_damaged_files(&self, numbers: &[u64]) -> Result<()> {
+        let _save_guard = self.save_lock.lock();
+        for &number in numbers {
+            if self.load_file(number)?.is_err() {
+                // A removal would hide the files with the next numbers.
+                let name = HEADER_NAMES.format_name(number);
+                self.directory.write_value(&name, &Headers::new())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the files of the heights from `first_height`, in the order of their numbers.
+    fn load_files(&self, first_height: Height) -> Result<Vec<Result<Headers>>> {
+        let mut end_number = first_height + 1;
+        while end_number < first_height + FILE_HEIGHT_COUNT
+            && (self.directory).contains_file(&HEADER_NAMES.format_name(end_number))?
+        {
+            end_number += 1;
+        }
+        // A concurrent save moves headers only to a lower number.
+        let numbers = (first_height..end_number).rev();
+        let mut files = (numbers.map(|it| self.load_file(it))).collect::<Result<Vec<_>>>()?;
+        files.reverse();
+        Ok(files)
+    }
+
+    /// The inner error is damage or an unreadable sector.
+    fn load_file(&self, number: u64) -> Result<Result<Headers>> {
+        let name = HEADER_NAMES.format_name(number);
+        let headers = catch_damage(read_headers(&self.directory, &name))?;
+        (self.has_lost_headers).fetch_or(headers.is_err(), Ordering::Relaxed);
         Ok(headers)
     }
+}
+
+fn is_unreadable(file: &Result<Headers>) -> bool {
+    file.as_ref().is_err_and(StorageError::is_unreadable)
 }
 
 /// An absent file counts as an empty one.

@@ -103,7 +103,7 @@ impl Reader {
         let (is_incomplete, state) = (self.is_history_incomplete(), self.state.lock());
         let lacks_blocks =
             state.keeps_history && first_height > 1 && !(state.has_pruned && is_gone);
-        is_incomplete || state.lacks_evidence || lacks_blocks
+        is_incomplete || state.evidence.is_incomplete() || lacks_blocks
     }
 
     /// Returns true from the scrub's finding until the rebuild has replaced the damaged pages, or until
@@ -312,7 +312,9 @@ impl Reader {
         let views = self.state.lock().evidence.list_views(first_view, limit);
         let read = |(view, unsaved)| {
             let evidence = self.record_damage(load_evidence(&self.log.directory, view, unsaved))?;
-            self.state.lock().lacks_evidence |= evidence.is_none();
+            if evidence.is_none() {
+                self.state.lock().evidence.missing_views.insert(view);
+            }
             Ok(evidence)
         };
         views

@@ -5,6 +5,7 @@
 //! node.
 
 mod peer_source;
+mod rebuild_backoff;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use dimora_types::Height;
 pub use peer_source::RepairInbox;
 use peer_source::{PeerPlan, PeerSource};
 use rand::seq::SliceRandom as _;
+use rebuild_backoff::RebuildBackoff;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::NodeConfig;
@@ -29,6 +31,7 @@ use crate::peers::OutboundLinks;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const EVIDENCE_REREAD_INTERVAL: Duration = Duration::from_secs(30);
 /// How long the history's rebuild works before the other tasks get a turn.
 const REBUILD_TURN: Duration = Duration::from_millis(200);
 /// The same for its pruned blocks.
@@ -51,6 +54,7 @@ struct MaintenanceThread {
     plan: PeerPlan,
     /// The size of the rebuild's last request for pruned blocks.
     pruned_block_count: u16,
+    rebuild_backoff: RebuildBackoff,
     unrepaired_count: i64,
     retry_delay: Duration,
 }
@@ -82,6 +86,7 @@ pub fn spawn_maintenance(
             timeout_factor: 1,
         },
         pruned_block_count: 1,
+        rebuild_backoff: RebuildBackoff::default(),
         unrepaired_count: 0,
         retry_delay: MIN_PASS_DELAY,
     };
@@ -107,7 +112,7 @@ pub fn wait_for_repair<T>(
 
 impl MaintenanceThread {
     fn run_tasks(mut self) {
-        let tasks: [Task; 7] = [
+        let tasks: [Task; 8] = [
             Self::check_space,
             Self::apply_retention,
             Self::scrub_segment,
@@ -115,6 +120,7 @@ impl MaintenanceThread {
             Self::rebuild_history,
             Self::execute_pruned_blocks,
             Self::measure_archive,
+            Self::reread_evidence,
         ];
         let mut schedule = tasks.map(|task| (task, Instant::now()));
         let mut damage_count = 0;
@@ -166,6 +172,11 @@ impl MaintenanceThread {
         Ok(SPACE_CHECK_INTERVAL)
     }
 
+    fn reread_evidence(&mut self) -> Result<Duration, StorageError> {
+        self.maintenance.reread_evidence();
+        Ok(EVIDENCE_REREAD_INTERVAL)
+    }
+
     fn apply_retention(&mut self) -> Result<Duration, StorageError> {
         self.maintenance.read_backup_time()?;
         let has_moved = self.maintenance.process_sealed_segments()?;
@@ -212,19 +223,22 @@ impl MaintenanceThread {
     fn execute_pruned_blocks(&mut self) -> Result<Duration, StorageError> {
         let heights = self.maintenance.list_pruned_blocks()?;
         if heights.is_empty() {
+            self.rebuild_backoff = RebuildBackoff::default();
             return Ok(RETENTION_INTERVAL);
         }
-        if heights.start == 1 {
+        if heights.start == 1 && self.rebuild_backoff.failed_height != Some(1) {
             // The peer in front may have forged the blocks of an earlier attempt.
             self.plan.peers.shuffle(&mut rand::rng());
         }
         let committee = &self.context.current_nodes.borrow().committee().clone();
         let send = |envelope: &_| self.outbound.send(envelope);
+        let mut plan = self.plan.clone();
+        plan.timeout_factor = (plan.timeout_factor).max(self.rebuild_backoff.get_timeout_factor());
         let mut source = PeerSource::new(
             &self.context.repair_inbox,
             &send,
             &self.stop_signal,
-            self.plan.clone(),
+            plan,
             heights.end,
         );
         // A node that catches up needs the peers' queues for that.
@@ -239,6 +253,9 @@ impl MaintenanceThread {
                 break;
             }
             result = (self.maintenance).execute_pruned_block(committee, &mut source);
+            if result.is_ok() {
+                self.rebuild_backoff.failed_height = None;
+            }
         }
         (self.plan.peers, self.pruned_block_count) = (source.list_peers(), 1);
         match result {
@@ -247,9 +264,9 @@ impl MaintenanceThread {
                 Ok(start.elapsed())
             }
             Err(RepairError::Storage(error)) => Err(error),
-            Err(error) => {
+            Err(error @ (RepairError::Unavailable(height) | RepairError::Chain { height, .. })) => {
                 tracing::warn!(%error, "the rebuild waits for a block that this node has pruned");
-                self.plan.peers.shuffle(&mut rand::rng());
+                (self.rebuild_backoff).record_failure(height, &mut self.plan.peers);
                 Ok(start.elapsed() + RETENTION_INTERVAL)
             }
         }

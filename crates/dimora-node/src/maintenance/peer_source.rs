@@ -371,6 +371,21 @@ mod tests {
         assert_eq!(fetch_blocks(&heights, 0, false).0[5..7], [32..64, 64..96]);
     }
 
+    /// A known issue: a request waits for the previous response, and a peer queues three fetches.
+    #[test]
+    #[should_panic(expected = "the ledger outruns the rebuild")]
+    fn a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second() {
+        let heights: Vec<_> = (1..=300).collect();
+        let configure = |it: &mut PeerSource<'_>| it.enable_pipelining(MAX_PIPELINED_BLOCK_COUNT);
+        let round_trip_count = fetch_blocks_with(&heights, 0, configure).0.len();
+        // Each round trip is followed by a pause of the same length.
+        let new_block_count = 2 * 100 * round_trip_count;
+        assert!(
+            new_block_count < heights.len(),
+            "the ledger outruns the rebuild"
+        );
+    }
+
     #[test]
     fn a_response_that_exceeds_its_limit_before_the_batches_is_requested_alone() {
         let (requests, _) = fetch_blocks(&[1, 2, 3], MAX_RESPONSE_BYTES / 2, false);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use dimora_ledger::{Generation, ID_PAGE_BYTES, hash_id_page};
 use dimora_types::Digest;
 
+use crate::backup::check_space;
 use crate::directory::{DataDirectory, NamePattern};
 use crate::error::{Result, tolerate_damage};
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
@@ -64,6 +65,27 @@ impl PageFile {
 
     pub fn first_page_number(&self) -> u64 {
         self.pages.start
+    }
+
+    /// Returns the handle for further pages. If the file has been deleted, that is a new copy of it, since
+    /// a start needs the name. After a failed copy it is the old handle, which still works.
+    pub(super) fn restore_if_deleted(&self, directory: &DataDirectory) -> Result<RecordFile> {
+        let name = &self.file.name;
+        if directory.contains_file(name)? {
+            return Ok(self.file.clone());
+        }
+        tracing::warn!(name, "a file of the id log is deleted; writing it again");
+        let copy = check_space(directory, self.file.get_size()?, Some(0))
+            .and_then(|()| directory.copy_file(&self.file));
+        match copy {
+            Ok(_) => directory.repair_header(&self.file),
+            Err(error) if !directory.contains_file(name)? => {
+                tracing::warn!(name, %error, "the file of the id log stays deleted");
+                directory.remove_temporary_file(name)?;
+                Ok(self.file.clone())
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Repairs the file in `directory` from `source`, which is the same generation from another execution.

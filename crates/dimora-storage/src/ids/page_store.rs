@@ -175,7 +175,7 @@ impl PageFlush {
             let Range { start, end } = generation.pages;
             let existing = self.files.iter().find(|it| it.pages.start == start);
             let file = match existing {
-                Some(existing) => existing.file.clone(),
+                Some(existing) => existing.restore_if_deleted(directory)?,
                 None => directory.create_file(&PAGE_FILE_NAMES.format_name(start))?,
             };
             let (file, buffer) = (PageFile::new(file, generation), &self.buffer);

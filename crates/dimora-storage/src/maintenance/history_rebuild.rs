@@ -32,6 +32,8 @@ const SPACE_CHECK_BLOCK_COUNT: Height = 1024;
 pub(super) struct HistoryRebuild {
     executor: Executor,
     directory: DataDirectory,
+    /// The files of headers that were damaged or unreadable before the first block was executed.
+    damaged_header_numbers: Vec<u64>,
 }
 
 impl Maintenance {
@@ -40,7 +42,7 @@ impl Maintenance {
     pub fn rebuild_history(&mut self) -> Result<bool> {
         let reader = &self.reader;
         let is_incomplete = reader.is_history_incomplete()
-            || reader.state.lock().lacks_evidence
+            || reader.state.lock().evidence.is_incomplete()
             || reader.is_id_log_damaged() && !self.has_id_log_repair_failed
             || reader.headers.has_lost_headers.load(Ordering::Relaxed);
         // After an error the rebuild is dropped, and the next call starts another.
@@ -154,6 +156,7 @@ impl HistoryRebuild {
         Ok(Self {
             executor: Executor::open(reader.log.clone(), source)?,
             directory,
+            damaged_header_numbers: reader.headers.scrub_files()?,
         })
     }
 
@@ -202,9 +205,10 @@ impl HistoryRebuild {
             let evidence = load_evidence(&self.directory, view, unsaved)?;
             state.evidence.insert(view, evidence);
         }
-        state.lacks_evidence = false;
+        state.evidence.missing_views.clear();
         drop((state, flush_guard));
         reader.headers.save(Some(&reader.log))?;
+        (reader.headers).clear_damaged_files(&self.damaged_header_numbers)?;
         reader
             .headers
             .has_lost_headers

@@ -29,6 +29,7 @@ use crate::log::{
     UncheckedSegments,
 };
 use crate::reader::{BACKUP_TIME_NAMES, Reader};
+use crate::state::reread_evidence;
 
 /// A segment with fewer blocks has filled within seconds. At that rate the log would displace the
 /// id index from the page cache, so its pages are released for reuse.
@@ -63,7 +64,7 @@ pub struct Maintenance {
     /// The segments below this height need no table from memory and no compaction.
     processed_below: Height,
     history_rebuild: Option<HistoryRebuild>,
-    /// A rebuild has left the id log damaged, as after the loss of a whole file, so another is of no use.
+    /// A rebuild has left the id log damaged, so another waits until the scrub finds damage in a file that exists.
     has_id_log_repair_failed: bool,
     unchecked_segments: Option<UncheckedSegments>,
     /// The keys against which an unchecked segment is verified.
@@ -129,6 +130,11 @@ impl Maintenance {
         let mut times = self.reader.log.directory.list_numbers(BACKUP_TIME_NAMES)?;
         *self.reader.last_backup_time.lock() = times.pop().map(Timestamp);
         Ok(())
+    }
+
+    /// Reads the files of the missing evidence again, since a read error may have passed.
+    pub fn reread_evidence(&self) {
+        reread_evidence(&self.reader.state);
     }
 
     /// Compacts newly sealed segments, saves their tables, and applies the retention to at most

@@ -1,7 +1,7 @@
 //! Finds damage in the id log and in the runs of the account history before a lookup or a merge does.
 
 use super::Maintenance;
-use crate::error::{Result, catch_damage, tolerate_damage};
+use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::index::Run;
 
 /// The buckets of one step, which hold about 40 MB of history.
@@ -39,6 +39,8 @@ impl Maintenance {
         file.file.release_cache();
         // It is opened again, since a start will need its name and its header too.
         let copy = file.open_copy(&self.reader.log.directory);
+        // A checkpoint restores a deleted file, and the rebuild cannot.
+        let is_deleted = copy.as_ref().is_err_and(StorageError::is_missing_file);
         let is_intact = tolerate_damage(copy.and_then(|it| it.verify_digest()))?.is_some();
         let (state, number) = (&mut *state.lock(), file.first_page_number());
         if is_intact {
@@ -49,6 +51,7 @@ impl Maintenance {
             .any(|it| it.file.salt == file.file.salt)
         {
             state.damage_count += u64::from(state.damaged_page_numbers.insert(number));
+            self.has_id_log_repair_failed &= is_deleted;
         }
         file.file.get_size().map(Some)
     }

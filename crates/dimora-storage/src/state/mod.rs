@@ -24,7 +24,7 @@ use dimora_types::{
     Block, Evidence, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord, View,
 };
 pub(crate) use entry_resolver::EntryResolver;
-pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet, load_evidence};
+pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet, load_evidence, reread_evidence};
 pub(crate) use history::History;
 pub(crate) use history_check::import_history;
 pub(crate) use history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, write_history_checkpoint};
@@ -87,8 +87,7 @@ impl State {
         readable.damaged_page_numbers.clear();
         readable.time_falls = ledger.time_falls();
         readable.history.skip_to_ledger(&ledger);
-        readable.lacks_evidence =
-            (ledger.list_evidence_views()).any(|view| !readable.evidence.contains(view));
+        (readable.evidence).record_missing_views(ledger.list_evidence_views());
         Ok(Self {
             time_falls: ledger.time_falls(),
             ids,

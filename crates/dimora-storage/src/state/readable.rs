@@ -25,8 +25,6 @@ pub(crate) struct ReadableState {
     pub directory: DataDirectory,
     pub history: History,
     pub evidence: EvidenceSet,
-    /// True if the ledger has recorded evidence that `evidence` lacks, even in a pruned block.
-    pub lacks_evidence: bool,
     /// As of the last executed block.
     pub time_falls: TimeFalls,
     /// The height of the durable checkpoint. A restart needs no block up to it.
@@ -62,7 +60,6 @@ impl ReadableState {
             directory: directory.clone(),
             history,
             evidence: EvidenceSet::default(),
-            lacks_evidence: false,
             time_falls: TimeFalls::default(),
             checkpoint_height: 0,
             pruned_below: 0,
@@ -134,6 +131,7 @@ impl ReadableState {
         crate::index::remove_runs(&run_directory, &unlisted_numbers)?;
 
         let (evidence, has_lost_evidence) = EvidenceSet::open(directory)?;
+        damage_count += u64::from(evidence.is_incomplete());
         let (has_damaged_run, read_errors) = check_runs(&run_directory, &mut checkpoint, options)?;
         if has_lost_evidence
             || evidence.count_files() < checkpoint.evidence_count

@@ -10,7 +10,7 @@ use dimora_types::{AccountEntry, BankId, Currency, Height, HistoryRange, View, e
 use crate::faulty_disk::FaultyDisk;
 use crate::script::{Script, create_options, list_files, read_file, read_files};
 
-fn open_store(script: &Script, disk: &FaultyDisk) -> Result<Store, StorageError> {
+pub fn open_store(script: &Script, disk: &FaultyDisk) -> Result<Store, StorageError> {
     let options = StoreOptions {
         read_error_timeout: Duration::ZERO,
         ..create_options()
@@ -256,7 +256,8 @@ fn a_start_in_an_outage_that_passes_every_probe_loses_no_history_or_evidence() {
         let names = start_partial_outage(&disk, prefix);
         match open_store(&script, &disk) {
             Ok(mut store) => {
-                assert!(store.reader.is_history_incomplete(), "{prefix}");
+                assert!(store.reader.lacks_history(), "{prefix}");
+                assert_eq!(store.reader.is_history_incomplete(), prefix != "evidence-");
                 script.advance_store(&mut store, 25);
             }
             Err(error) => assert!(prefix == "history" && error.to_string().contains("rename")),

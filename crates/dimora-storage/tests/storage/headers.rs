@@ -6,6 +6,8 @@ use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::{BlockCertificate, Digest, GroupCommit, Height, SignedBatch, SignedProposal};
 
+use crate::device_errors::open_store;
+use crate::faulty_disk::FaultyDisk;
 use crate::identity::{create_owner, open_as};
 use crate::restore::restore_disk;
 use crate::script::{
@@ -126,6 +128,52 @@ fn a_request_starts_the_rebuild_after_a_checkpoint_has_replaced_a_damaged_file_o
     assert_eq!(reader.read_header(1).unwrap(), None);
     script.repair_store(&reader);
     assert_eq!(list_unknown_heights(&script, &reader), [0; 0]);
+}
+
+/// Returns a disk with 14 blocks, whose last checkpoints could not read the file of headers.
+fn write_checkpoints_during_read_error(script: &Script) -> FaultyDisk {
+    let disk = FaultyDisk::new(write_disk_with_gaps(&Script::new(10)));
+    let mut store = open_store(script, &disk).unwrap();
+    for height in 11..=14 {
+        for name in list_header_files(&disk) {
+            disk.fail_reads(&name, usize::MAX);
+        }
+        append_block(script, &mut store, height).unwrap();
+        store.executor.write_checkpoint().unwrap();
+    }
+    disk
+}
+
+fn list_header_files(disk: &dyn Disk) -> Vec<String> {
+    let mut names = list_files(disk, ".dat");
+    names.retain(|name| name.starts_with("headers-"));
+    names
+}
+
+#[test]
+fn a_checkpoint_during_a_read_error_loses_no_header() {
+    let script = Script::new(15);
+    let disk = write_checkpoints_during_read_error(&script).inner;
+    let mut store = script.open_store(&disk).unwrap();
+    assert_eq!(list_unknown_heights(&script, &store.reader), [0; 0]);
+    append_block(&script, &mut store, 15).unwrap();
+    store.executor.write_checkpoint().unwrap();
+    assert_eq!(list_header_files(&disk).len(), 1);
+    assert_eq!(list_unknown_heights(&script, &store.reader), [0; 0]);
+}
+
+#[test]
+fn the_rebuild_replaces_the_files_of_headers_that_stay_unreadable() {
+    let script = Script::new(14);
+    let disk = write_checkpoints_during_read_error(&script);
+    let reader = open_store(&script, &disk).unwrap().reader;
+    assert!(list_unknown_heights(&script, &reader).contains(&1));
+    script.repair_store(&reader);
+    assert_eq!(list_unknown_heights(&script, &reader), [0; 0]);
+    let mut maintenance = Maintenance::new(reader, Retention::KeepAll).unwrap();
+    let sync_count = disk.get_sync_count();
+    assert!(!maintenance.rebuild_history().unwrap());
+    assert_eq!(disk.get_sync_count(), sync_count, "a second rebuild runs");
 }
 
 /// A peer may have no certificate, or only one that needs a revoked key.

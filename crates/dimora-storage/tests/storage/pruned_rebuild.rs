@@ -5,6 +5,8 @@ use dimora_storage::*;
 use dimora_types::{BankId, Currency, HistoryRange, View};
 
 use crate::damage::prune_store;
+use crate::device_errors::open_store;
+use crate::faulty_disk::FaultyDisk;
 use crate::script::{Script, ScriptSource, flip_bit, list_files};
 
 const RETENTION: Retention = Retention::Prune {
@@ -107,6 +109,62 @@ fn evidence_that_a_query_finds_damaged_is_still_rebuilt_once_the_node_has_pruned
     node.advance_and_prune(40);
     node.run_rebuild(&script);
     assert_eq!(node.count_evidence(), 1, "the evidence stays lost");
+}
+
+#[test]
+fn evidence_is_served_after_its_read_error_although_all_nodes_prune() {
+    let script = Script::generate_with_upgrade(20, 4, 3600, 41);
+    for fails_at_start in [true, false] {
+        let disk = FaultyDisk::new(write_pruned_disk(&script));
+        let fail_reads = |count| disk.fail_reads("evidence-000000000000.dat", count);
+        fail_reads(if fails_at_start { usize::MAX } else { 0 });
+        let reader = open_store(&script, &disk).unwrap().reader;
+        reader.set_oldest_peer_height(Some(10));
+        let maintenance = Maintenance::new(reader.clone(), RETENTION).unwrap();
+        for (failing_read_count, expected_count) in [(usize::MAX, 0), (0, 1)] {
+            fail_reads(failing_read_count);
+            maintenance.reread_evidence();
+            let evidence = reader.read_evidence(View(0), 1).unwrap();
+            assert_eq!(evidence.len(), expected_count, "{fails_at_start}");
+            assert_eq!(reader.lacks_history(), expected_count == 0);
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_restores_a_deleted_file_of_the_id_log_although_all_nodes_prune() {
+    let script = Script::generate(30, 40, 3600);
+    let disk = write_pruned_disk(&script);
+    let mut node = PruningNode::start(&script, &disk);
+    for name in list_files(&disk, ".pages") {
+        disk.remove_file(&name).unwrap();
+    }
+    node.advance_and_prune(30);
+    drop(node);
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert_eq!(reader.get_awaited_height(), None, "the state is lost");
+    script.verify_disk(&disk).unwrap();
+}
+
+#[test]
+fn a_deleted_file_of_the_id_log_stops_no_later_repair() {
+    let script = Script::generate(30, 40, 3600);
+    let disk = write_pruned_disk(&script);
+    let mut node = PruningNode::start(&script, &disk);
+    let scrub_and_rebuild = |node: &mut PruningNode<'_>| {
+        while node.maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+        assert!(node.store.reader.is_id_log_damaged());
+        node.run_rebuild(&script);
+    };
+    let name = list_files(&disk, ".pages").remove(0);
+    flip_bit(&disk, &name, 70);
+    disk.remove_file(&name).unwrap();
+    scrub_and_rebuild(&mut node);
+    assert_eq!(node.fetch_blocks(&script, 1).unwrap(), 0);
+    node.store.executor.write_checkpoint().unwrap();
+    scrub_and_rebuild(&mut node);
+    assert!(!node.store.reader.is_id_log_damaged(), "no repair has run");
+    script.verify_disk(&disk).unwrap();
 }
 
 #[test]
