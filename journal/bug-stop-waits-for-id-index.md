@@ -6,6 +6,6 @@
 
 **Fix.** It does so for each file and page of the id log. The node then stops without a checkpoint, and the directory is as after a crash in that rebuild.
 
-**Cost.** The next start builds the index from the beginning. A replay of the log from block 1 still ignores the signal.
+**Cost.** The next start builds the index from the beginning. For a start, see `bug-start-ignores-signals.md`.
 
 **Test.** `history::a_stop_ends_the_build_of_an_id_index_and_the_next_start_completes_it`.

@@ -1,9 +1,11 @@
 //! Runs a node as the whole of a process.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
 
 use crate::config::NodeConfig;
 use crate::error::NodeError;
@@ -16,7 +18,8 @@ use crate::socket_budget::SocketBudget;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs a node until SIGTERM, SIGINT or a failure, and logs to standard error. It blocks, and must
-/// not be called from an asynchronous task.
+/// not be called from an asynchronous task. The process must exit once it returns, since a signal during
+/// the start leaves the recovery of the data directory running.
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let _log_guard = start_logging(config.log_format);
     abort_on_panic();
@@ -25,14 +28,29 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build();
-    runtime.map_err(NodeError::Spawn)?.block_on(async {
+    let runtime = runtime.map_err(NodeError::Spawn)?;
+    let result = runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::Spawn)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(NodeError::Spawn)?;
-        let node = Node::start(config, Hooks::default())?;
+        let mut stop_request = pin!(async {
+            tokio::select! {
+                _ = terminate.recv() => tracing::info!("received SIGTERM"),
+                _ = interrupt.recv() => tracing::info!("received SIGINT"),
+            }
+        });
+        let start = spawn_blocking(|| Node::start(config, Hooks::default()));
+        let node = tokio::select! {
+            biased;
+            result = start => result.expect("a panic aborts the process")?,
+            // A recovery can take minutes, and tolerates a crash at any step.
+            () = &mut stop_request => {
+                tracing::info!("the start is interrupted, and the next one repeats it");
+                return Ok(());
+            }
+        };
         tokio::select! {
             () = node.wait_for_stop() => return node.stop(),
-            _ = terminate.recv() => tracing::info!("received SIGTERM"),
-            _ = interrupt.recv() => tracing::info!("received SIGINT"),
+            () = stop_request => {}
         }
         // Without a handover, banks would wait until the watchdog notices the closed connections.
         if !node.hand_over(HANDOVER_TIMEOUT).await {
@@ -41,7 +59,9 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
         node.stop()?;
         tracing::info!("the node has stopped");
         Ok(())
-    })
+    });
+    runtime.shutdown_background();
+    result
 }
 
 /// A runtime catches the panic of a task, so a build that unwinds would go on without that task.

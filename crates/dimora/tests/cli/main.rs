@@ -17,6 +17,7 @@ mod id_variants;
 mod import;
 mod import_agents;
 mod import_dates;
+mod interrupted_start;
 mod lost_directories;
 mod margin;
 mod moves;

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 
 use crate::fixture::{Fixture, wait_until};
 
-struct Process(Child);
+pub struct Process(pub Child);
 
 impl Drop for Process {
     fn drop(&mut self) {
