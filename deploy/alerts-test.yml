@@ -112,6 +112,19 @@ tests:
 
   - interval: 10s
     input_series:
+      - { series: 'dimora_commit_in_progress{instance="bad"}', values: 1x30 }
+      - { series: 'dimora_commit_seconds_count{instance="bad"}', values: 0+100x9 900x20 }
+      - { series: 'dimora_commit_in_progress{instance="good"}', values: 1x30 }
+      - { series: 'dimora_commit_seconds_count{instance="good"}', values: 0+100x30 }
+      - { series: 'dimora_commit_in_progress{instance="idle"}', values: 0x30 }
+      - { series: 'dimora_commit_seconds_count{instance="idle"}', values: 900x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraDiskHung",alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
       - { series: 'dimora_disk_available_bytes{instance="bad"}', values: 1000000-100x200 }
       - { series: 'dimora_disk_available_bytes{instance="good"}', values: 1000000-1x200 }
       - { series: 'dimora_disk_size_bytes{instance="good"}', values: 2000000x200 }

@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: "The p99 group commit on {{ $labels.instance }} takes over 64 ms"
 
+      - alert: DimoraDiskHung
+        expr: dimora_commit_in_progress == 1 and changes(dimora_commit_seconds_count[30s]) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A group commit on {{ $labels.instance }} has not ended for over 30 s"
+
       - alert: DimoraDiskLow
         expr: >-
           dimora_disk_available_bytes < 0.15 * dimora_disk_size_bytes

@@ -42,6 +42,7 @@ pub struct Metrics {
     pub archive_size_bytes: Gauge,
     pub receipt_seconds: Histogram,
     pub commit_seconds: Histogram,
+    pub commit_in_progress: Gauge,
     pub execution_seconds: Histogram,
     pub core_round_seconds: Histogram,
     pub verification_round_signatures: Histogram,
@@ -114,6 +115,10 @@ impl Metrics {
                 "commit_seconds",
                 "Time to write and sync one group commit",
                 create_histogram(0.00025, 15),
+            ),
+            commit_in_progress: builder.create(
+                "commit_in_progress",
+                "1 while a group commit is being written and synced",
             ),
             execution_seconds: builder.add(
                 "execution_seconds",

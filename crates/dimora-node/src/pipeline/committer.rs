@@ -37,7 +37,9 @@ pub fn spawn_committer(
     threads.spawn("commit", move || {
         for (writes, then_send) in jobs {
             let start = Instant::now();
+            context.metrics.commit_in_progress.set(1);
             writer.commit(&writes)?;
+            context.metrics.commit_in_progress.set(0);
             context
                 .metrics
                 .commit_seconds

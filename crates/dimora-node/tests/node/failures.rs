@@ -7,7 +7,8 @@ use dimora_types::Refusal;
 use tokio::time::timeout;
 
 use crate::faulty_disk::DiskFaults;
-use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key};
+use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, wait_until};
+use crate::monitoring::read_metric;
 use crate::settlement::settle_transfer;
 
 #[tokio::test]
@@ -32,6 +33,37 @@ async fn failed_sync_stops_the_node_and_the_others_go_on() {
         "{error}"
     );
     settle_transfer(&cluster.create_client(1), 1).await;
+}
+
+#[tokio::test]
+async fn hung_sync_is_exported_as_a_commit_in_progress() {
+    /// A node cannot stop while its disk hangs.
+    struct HangGuard(DiskFaults);
+    impl Drop for HangGuard {
+        fn drop(&mut self) {
+            self.0.is_hung.store(false, Ordering::Relaxed);
+        }
+    }
+    let faults = DiskFaults::default();
+    let mut cluster = Cluster::start_with(|index, _, hooks| {
+        if index == 2 {
+            faults.install(hooks);
+        }
+    })
+    .await;
+    let guard = HangGuard(faults.clone());
+    faults.is_hung.store(true, Ordering::Relaxed);
+    settle_transfer(&cluster.create_client(1), 1).await;
+    let read_gauge = async |it: &Cluster| read_metric(it, 2, "dimora_commit_in_progress").await;
+    wait_until("a commit hangs", async || read_gauge(&cluster).await == 1.0).await;
+    drop(guard);
+    for index in [0, 1, 3] {
+        cluster.stop_node(index);
+    }
+    wait_until("the commits end", async || {
+        read_gauge(&cluster).await == 0.0
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use dimora_node::Hooks;
 use dimora_storage::{Disk, DiskFile, DiskSpace};
@@ -11,6 +12,8 @@ use dimora_storage::{Disk, DiskFile, DiskSpace};
 pub struct DiskFaults {
     /// Syncs fail once this is set.
     pub has_failed: Arc<AtomicBool>,
+    /// Syncs wait while this is set.
+    pub is_hung: Arc<AtomicBool>,
     /// Replaces the capacity that the file system reports.
     pub space: Option<DiskSpace>,
 }
@@ -75,6 +78,9 @@ impl DiskFile for Faulty<Arc<dyn DiskFile>> {
         self.inner.set_size(size)
     }
     fn sync(&self) -> io::Result<()> {
+        while self.faults.is_hung.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         if self.faults.has_failed.load(Ordering::Relaxed) {
             return Err(io::Error::other("injected sync failure"));
         }

@@ -98,6 +98,7 @@ async fn alert_rules_and_dashboard_use_only_exported_metrics() {
         assert!(names.len() > 10);
         for name in names {
             let family = name.trim_end_matches("_total").trim_end_matches("_bucket");
+            let family = family.trim_end_matches("_count");
             assert!(
                 exposition.contains(&format!("# TYPE {family} ")),
                 "{file_name} uses `{name}`"
