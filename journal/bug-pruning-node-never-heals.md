@@ -20,8 +20,11 @@ It now sends three fetches at once, keeps that size between turns, and ends a tu
 **Cost.** Such a node downloads and executes the whole ledger once, in at most half of the maintenance thread's time, and needs space for a second id window.
 By computation, it outruns 100 blocks/s only up to a round trip of about 450 ms. If all nodes prune, nothing can derive the loss.
 
-**Open.** A hostile peer that is asked can make it start again, or answer just within the timeouts. No fix was written. Trying other peers for speed would hand
-the rebuild to every forger, and a repaired log may have no certificate that blames one. It needs the hash chain proved backwards from the log before any block is executed.
+**Open.** A hostile peer that is asked can make it start again, or answer just within the timeouts. An attempt proved the hash chain backwards from the log, 96 proposals at a time,
+before it executed a block, and moved a slow peer to the end of the order. Both expected failures then passed, but 288 blocks took 24 round trips instead of 3, and each block was downloaded twice.
+Even the least possible 6 would halve the round trip up to which the rebuild ends, with no hostile peer. It also kept 40 bytes of memory per pruned block, and asked an unresponsive peer
+first again. It was taken back. A fix needs a fetch of many proposals without their batches.
 
 **Tests.** `pruned_rebuild::*`, and `maintenance::pruning_node_rebuilds_its_history_from_the_blocks_of_its_peers` in `dimora-node`, each seen failing with its part of the fix disabled.
-`pipelining_takes_three_fetches_per_round_trip_unless_the_blocks_are_large`. Expected to fail: `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks` and `a_fast_peer_replaces_a_slow_one`.
+`pipelining_takes_three_fetches_per_round_trip_unless_the_blocks_are_large`. Expected to fail: `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one` and
+`a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second`.
