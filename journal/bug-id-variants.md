@@ -12,5 +12,7 @@
 - **Fifth find**, by a model: `17.10` that became `17.1` after `17.9`, and `42` among new rows, were not sampled and paid again. Now every id with other spellings is looked up, up to 250; of more, the 250 with the lowest hashes are, beside the earlier samples. At most 128 reads are in flight (`row_that_has_lost_a_trailing_zero_is_not_paid_again_after_a_short_id`, `row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows`, `rows_that_have_lost_their_zeros_are_found_at_the_end_of_a_large_file`).
 - **Cost of that:** 4,750 reads for 250 or more numeric ids, and 11,750 for decimal ones. In single runs on a loaded host with 4 nodes, comparing a test build with the release before, 250 numeric rows took 0.9 s instead of 0.1 s, 100,000 took 2.4 s instead of 1.0 s, and 100,000 decimal ones 5.4 s instead of 1.5 s; 100,000 text ids, which need no read, took 1.7 s instead of 1.1 s. With 13 nodes, 250 numeric rows took 6 s instead of 0.8 s on an uplink of 1 Mbit/s, and 30 s instead of 1.6 s on 256 kbit/s. Without the bound, 100,000 numeric rows would need 1.9 million reads.
 - **Sixth find**, by a model: `JAN-1` became `01/01/27`. Its origins depend on the language, so they are not looked up. Instead an unquoted CSV id that is a date of three two-digit parts with `/` or `.` is refused (`unquoted_id_in_the_short_date_format_of_a_spreadsheet_is_refused`, `id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again`). The cost: a true id of that form needs quotes, which keep its derived id. Three ids in `file_whose_ids_have_become_dates_is_not_paid_again` are now quoted, so that they still reach the lookup.
-- **Still open:** a few changed ids among more than 250 (`single_row_that_has_lost_its_zeros_is_found_in_a_large_file`); `JAN-1` that is saved in quotes, with hyphens or with a four-digit year, since `27-01-05` and `2027-01-01` are ordinary ids (`id_that_has_become_a_date_with_a_long_year_is_not_paid_again`); and a changed id in XML, JSON or `transfer send`. A new `MsgId` without a UETR stays a new payment, as the guide defines it: standing orders repeat all other identifiers.
+- **Seventh find**, by a model: the only sampled row had been rejected, so its other spelling did not count, and the other 49 rows were paid again. The lookup of 250 ids covers that file. In a larger one, a rejection with the row's payee or amount now refuses the file too (`file_that_has_lost_its_zeros_is_not_paid_again_after_its_first_row_was_rejected`). The cost: over 250 rejected rows cannot be sent again under ids that differ only in their zeros.
+- **Dates with hyphens or a long year.** `2027-01-01` and `27-01-01` are ordinary ids and cannot be refused. A date within a year of the current one is now looked up with the English name of its month, at up to 16 more reads for each date that it can mean (`id_that_has_become_a_date_with_a_long_year_is_not_paid_again`).
+- **Still open:** a few changed ids among more than 250 (`single_row_that_has_lost_its_zeros_is_found_in_a_large_file`); a month's name in another language or spelling that is saved in quotes, with hyphens or with a four-digit year (`id_with_a_german_month_that_has_become_a_date_is_not_paid_again`); and a changed id in XML, JSON or `transfer send`. A new `MsgId` without a UETR stays a new payment, as the guide defines it: standing orders repeat all other identifiers.
 - **Tests:** `id_variants::file_that_has_lost_its_leading_zeros_is_not_paid_again`, `file_whose_ids_have_become_dates_is_not_paid_again`, `file_is_not_paid_again_in_another_encoding`.

@@ -28,8 +28,9 @@ pub enum Party {
     Payee(Label),
     /// The payer, or this payee.
     Either(Label),
-    /// No member, because a CSV row that named one there could be two rows.
-    NonMember,
+    /// No member, because a CSV row that named one there could be two rows. It has the number of
+    /// that row, if the check comes with a later one.
+    NonMember(Option<u64>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -183,9 +184,11 @@ impl Agents {
             let (role, expected) = match &check.party {
                 Party::Payer => ("payer", banks.client().bank()),
                 Party::Payee(payee) | Party::Either(payee) => ("payee", Ok(members[payee])),
-                Party::NonMember => {
-                    let problem = Problem::JoinedRows(check.alias.to_string());
-                    return Err(problem.at(format.get_location(*position)).into());
+                Party::NonMember(row_number) => {
+                    let location = format.get_location(row_number.unwrap_or(*position));
+                    return Err(Problem::JoinedRows(check.alias.to_string())
+                        .at(location)
+                        .into());
                 }
             };
             let expected = async { banks.get_bank(expected?).await }.await;

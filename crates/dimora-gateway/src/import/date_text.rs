@@ -1,5 +1,6 @@
 //! Parses a date as XML, a program or a spreadsheet writes it, if it has one possible value.
 
+use dimora_types::Timestamp;
 use jiff::civil::{Date, Time};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
@@ -19,6 +20,9 @@ const UNAMBIGUOUS_FORMATS: [&str; 9] = [
     "%Y-%m-%d%:z",
 ];
 const AMBIGUOUS_FORMATS: [&str; 4] = ["%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y"];
+const SHORT_YEAR_FORMATS: [&str; 7] = [
+    "%d/%m/%y", "%m/%d/%y", "%d.%m.%y", "%d-%m-%y", "%m-%d-%y", "%d-%b-%y", "%d %b %y",
+];
 const TIME_FORMATS: [&str; 4] = ["%H:%M:%S", "%H:%M", "%I:%M:%S %p", "%I:%M %p"];
 /// An earlier year has two digits, or was cut.
 const MIN_YEAR: i16 = 1970;
@@ -69,13 +73,35 @@ fn parse_local_date(text: &str) -> Option<ParsedDate> {
         }
         None => (text, None),
     };
-    let mut dates = (UNAMBIGUOUS_FORMATS.iter().chain(&AMBIGUOUS_FORMATS))
-        .filter_map(|format| Date::strptime(format, date_text).ok())
-        .filter(|date| date.year() >= MIN_YEAR);
+    let mut dates = list_local_dates(date_text);
     let date = dates.next()?;
     dates.all(|other| other == date).then_some(ParsedDate {
         date,
         time,
         offset: None,
     })
+}
+
+fn list_local_dates(text: &str) -> impl Iterator<Item = Date> {
+    (UNAMBIGUOUS_FORMATS.iter().chain(&AMBIGUOUS_FORMATS))
+        .filter_map(move |format| Date::strptime(format, text).ok())
+        .filter(|date| date.year() >= MIN_YEAR)
+}
+
+/// Returns the earliest date that `text` can mean, with either order of day and month. A two-digit
+/// year counts up to the year after `today`, because a version or a sort code has the same form.
+pub fn find_earliest_date(text: &str, today: Date) -> Option<Date> {
+    let parse = |format| Date::strptime(format, text).ok();
+    let year_first = parse("%y-%m-%d").filter(|date| date.year() >= today.year() - 1);
+    let short_year_dates = (SHORT_YEAR_FORMATS.into_iter().filter_map(parse))
+        .chain(year_first)
+        .filter(|date| date.year() <= today.year() + 1);
+    list_local_dates(text).chain(short_year_dates).min()
+}
+
+/// Returns the date of `time` in UTC.
+pub fn convert_to_date(time: Timestamp) -> Date {
+    let millis = time.0.try_into().unwrap_or(i64::MAX);
+    let instant = jiff::Timestamp::from_millisecond(millis).unwrap_or(jiff::Timestamp::MAX);
+    Offset::UTC.to_datetime(instant).date()
 }

@@ -203,7 +203,7 @@ pub enum Problem {
     AbsentUnknownColumn(String),
     #[error(
         "the title {0:?} may state a scale, another currency, a later date or that the rows are \
-         not to be paid, and a title is not obeyed"
+         not to be paid, and a title is not obeyed; delete it if the rows are to be paid now as written"
     )]
     InstructionInTitle(String),
     #[error(
@@ -223,6 +223,12 @@ pub enum Problem {
          this row a new id if it is another payment"
     )]
     PaidVariant(String),
+    #[error(
+        "the id {0:?} was rejected with this row's payee or amount, so this file may be a repeat \
+         whose ids have other zeros, a date format or another encoding, and its other rows may have \
+         been paid; restore all its ids. Send only unpaid rows under new ids, such as with a prefix"
+    )]
+    RejectedVariant(String),
     #[error(
         "column {name:?} is not known, and its value {text:?} could change the payment; \
          if it cannot, pass --ignore-column {name:?}"

@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
-use dimora_client::{Client, ClientError};
-use dimora_types::{BankId, Label, TransferId, TransferKey, TransferRecord};
+use dimora_client::{Client, ClientError, read_wall_clock};
+use dimora_types::{BankId, Label, TransferId, TransferKey, TransferRecord, TransferStatus};
 use encoding_rs::Encoding;
 use futures::{StreamExt as _, TryStreamExt as _};
 use jiff::civil::Date;
-use jiff::tz::Offset;
 
+use super::date_text::convert_to_date;
+use super::error::Problem;
 use super::instruction::{Instruction, derive_text_id};
 use super::text_id::split_date_parts;
 
@@ -44,24 +45,29 @@ pub(super) struct SampleRows {
     first_non_ascii: Option<Instruction>,
     /// The rows with the lowest ids. Those are hashes, so the choice is uniform over the file.
     uniform_rows: BTreeMap<TransferId, Instruction>,
+    /// Whether `uniform_rows` lacks a row whose id has other spellings.
+    is_partial: bool,
 }
 
 /// A row, and the other spellings of its id.
 pub(super) struct Sample {
     row: Instruction,
     variants: BTreeSet<String>,
+    /// Whether it also stands for rows that are not looked up.
+    is_representative: bool,
 }
 
 impl SampleRows {
     /// `encoding` is the stated encoding of the file.
     pub fn add_row(&mut self, row: &Instruction, encoding: Option<&'static Encoding>) {
         let text = &row.original.instruction_id;
-        let has_low_id = self.uniform_rows.len() < MAX_UNIFORM_ROW_COUNT
+        let has_low_id = !self.is_partial
             || (self.uniform_rows.last_key_value()).is_some_and(|(id, _)| row.id < *id);
         if has_low_id && !list_variants(text, encoding).is_empty() {
             self.uniform_rows.insert(row.id, row.clone());
             if self.uniform_rows.len() > MAX_UNIFORM_ROW_COUNT {
                 self.uniform_rows.pop_last();
+                self.is_partial = true;
             }
         }
         let first_date = match text.find('-') {
@@ -99,6 +105,7 @@ impl SampleRows {
             .map(|row| Sample {
                 variants: list_variants(&row.original.instruction_id, encoding),
                 row,
+                is_representative: self.is_partial,
             })
             .collect();
         let variants = samples.iter().flat_map(|sample| &sample.variants);
@@ -164,6 +171,8 @@ fn list_date_origins(text: &str) -> Vec<String> {
             .map(|year| if year < 100 { 2000 + year } else { year }),
         _ => None,
     };
+    // A spreadsheet adds the year of its clock to `1/27` and `JAN-1`.
+    let is_current = |year: i16| year.abs_diff(convert_to_date(read_wall_clock()).year()) <= 1;
     let mut origins = Vec::new();
     match parts[..] {
         [day, month]
@@ -189,6 +198,11 @@ fn list_date_origins(text: &str) -> Vec<String> {
                         ["%Y-%m-%d", "%Y-%-m-%-d", "%Y/%m/%d"]
                             .map(|it| date.strftime(it).to_string()),
                     );
+                    let name = date.strftime("%B").to_string();
+                    let is_named_month = !is_word(month) || name.starts_with(month);
+                    if is_named_month && time.is_empty() && is_current(year) {
+                        origins.extend(list_month_name_origins(&name, day));
+                    }
                 }
             }
             // Day and month keep their order, since `1/02/2027` and `2/01/2027` can be two invoices.
@@ -204,9 +218,7 @@ fn list_date_origins(text: &str) -> Vec<String> {
                     origins.extend(
                         [year, year % 100].map(|year| format!("{prefix}{separator}{year:02}")),
                     );
-                    // A spreadsheet adds the year of its clock to `1/27`.
-                    let current_year = Offset::UTC.to_datetime(jiff::Timestamp::now()).year();
-                    origins.extend((year.abs_diff(current_year) <= 1).then_some(prefix));
+                    origins.extend(is_current(year).then_some(prefix));
                 }
             }
         }
@@ -221,6 +233,24 @@ fn list_date_origins(text: &str) -> Vec<String> {
         );
     }
     origins
+}
+
+/// Returns ids such as `JAN-1` for `day` and the English `month_name`. `Jan-1` is no valid id.
+fn list_month_name_origins(month_name: &str, day: i8) -> impl Iterator<Item = String> {
+    let names = [
+        month_name[..3].to_uppercase(),
+        month_name[..3].to_lowercase(),
+        month_name.to_uppercase(),
+        month_name.to_owned(),
+    ];
+    names.into_iter().flat_map(move |name| {
+        [
+            format!("{name}-{day}"),
+            format!("{name}-{day:02}"),
+            format!("{name} {day}"),
+            format!("{day}-{name}"),
+        ]
+    })
 }
 
 /// Returns `text` with each other number of zeros, as it was before it became a date, or
@@ -252,17 +282,17 @@ fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<St
     variants
 }
 
-/// Returns the position of the first row whose amount was paid to its payee under another spelling
-/// of its id, and that spelling. It skips a row whose own id has an outcome.
+/// Returns the position of the first row that was submitted under another spelling of its id, and
+/// the problem that names that spelling. It skips a row whose own id has an outcome.
 pub(super) async fn find_paid_variant(
     client: &Client,
     samples: &[Sample],
     payees: &HashMap<Label, BankId>,
-) -> Result<Option<(u64, String)>, ClientError> {
+) -> Result<Option<(u64, Problem)>, ClientError> {
     let mut checks = Vec::new();
-    for Sample { row, variants } in samples {
-        checks
-            .extend((variants.iter()).map(|it| check_variant(client, row, payees[&row.payee], it)));
+    for sample in samples {
+        let payee = payees[&sample.row.payee];
+        checks.extend((sample.variants.iter()).map(|it| check_variant(client, sample, payee, it)));
     }
     let mut results = futures::stream::iter(checks).buffered(MAX_CONCURRENT_READ_COUNT);
     while let Some(result) = results.try_next().await? {
@@ -275,24 +305,27 @@ pub(super) async fn find_paid_variant(
 
 async fn check_variant(
     client: &Client,
-    row: &Instruction,
+    sample: &Sample,
     payee: BankId,
     variant: &str,
-) -> Result<Option<(u64, String)>, ClientError> {
-    let is_same_payment = |TransferRecord {
-                               status, details, ..
-                           }| {
-        status.is_success()
-            && (details.payee, details.amount, details.currency)
-                == (payee, row.amount, row.currency)
-    };
-    let record = read_record(client, derive_text_id(variant)).await?;
-    if !record.is_some_and(is_same_payment) {
+) -> Result<Option<(u64, Problem)>, ClientError> {
+    let row = &sample.row;
+    let Some(record) = read_record(client, derive_text_id(variant)).await? else {
         return Ok(None);
-    }
+    };
+    let has_payee = record.details.payee == payee;
+    let has_amount = (record.details.amount, record.details.currency) == (row.amount, row.currency);
+    let problem = match record.status {
+        status if status.is_success() && has_payee && has_amount => Problem::PaidVariant,
+        // Other rows of its file may have been paid. Its payee or its amount may since be corrected.
+        TransferStatus::Rejected(_) if sample.is_representative && (has_payee || has_amount) => {
+            Problem::RejectedVariant
+        }
+        _ => return Ok(None),
+    };
     let own_record = read_record(client, row.id).await?;
     let has_outcome = own_record.is_some_and(|record| record.status.as_outcome().is_some());
-    Ok((!has_outcome).then(|| (row.position, variant.to_owned())))
+    Ok((!has_outcome).then(|| (row.position, problem(variant.to_owned()))))
 }
 
 async fn read_record(

@@ -80,9 +80,8 @@ impl Submission {
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
         let read_error = match find_paid_variant(banks.client(), &file.samples, &payees).await {
-            Ok(Some((position, variant))) => {
-                let location = format.get_location(position);
-                return Err(Problem::PaidVariant(variant).at(location).into());
+            Ok(Some((position, problem))) => {
+                return Err(problem.at(format.get_location(position)).into());
             }
             result => result.err(),
         };

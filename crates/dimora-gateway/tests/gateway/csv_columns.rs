@@ -248,6 +248,61 @@ fn title_is_compared_with_the_row_currency_and_may_state_a_period() {
     }
 }
 
+fn build_titled_file(title: &str) -> String {
+    format!("\"{title}\"\nid,payee,amount,currency\nA,b,7.00,EUR\n")
+}
+
+#[test]
+fn title_with_a_date_that_is_future_in_every_order_is_refused() {
+    let import = |title: &str| import_in_euros(&build_titled_file(title));
+    let year = jiff::Zoned::now().in_tz("UTC").unwrap().year();
+    let fill_year = |title: &str, year: i16| {
+        (title.replace("YYYY", &year.to_string())).replace("YY", &format!("{:02}", year % 100))
+    };
+    for title in [
+        "Execution date: 03/04/YYYY",
+        "Value date 2/15/YY",
+        "Value date 15-Feb-YY",
+        "Value date 15 Feb YY",
+        "Value date 15.02.YY",
+        "Value date 15-02-YY",
+        "Payment run\n15.02.YYYY",
+        "Execution date:\u{a0}YYYY-02-15",
+        "Execution date\tYYYY-02-15",
+        "Execution date=YYYY-02-15",
+        "Execution date 15  February YYYY",
+    ] {
+        let error = import(&fill_year(title, year + 1)).expect_err(title);
+        assert!(error.contains("a title is not obeyed"), "{title}: {error}");
+        import(&fill_year(title, year - 1)).expect(title);
+    }
+    for title in [
+        "Period 01/02/20 - 12/31/YY",
+        "Period 01/02/2020 to 03/04/YYYY",
+        "Sort code 20-11-68",
+        "Version 1.2.67",
+    ] {
+        import(&fill_year(title, year + 1)).expect(title);
+    }
+}
+
+#[test]
+fn title_with_a_scale_beside_its_currency_is_refused() {
+    for title in [
+        "Amounts in EUR k",
+        "Amounts in EUR m.",
+        "Amounts in M EUR for May",
+        "Payroll (€ k) for May",
+        "Payroll EUR (M)",
+        "Amounts in €bn",
+    ] {
+        assert_refused(build_titled_file(title), "a title is not obeyed");
+    }
+    for title in ["Payroll EUR M. Smith", "EUR M&A fees", "H & M EUR account"] {
+        assert_eq!(import_file(build_titled_file(title)).len(), 1, "{title}");
+    }
+}
+
 #[test]
 fn reference_column_is_read_under_its_other_names() {
     for name in [

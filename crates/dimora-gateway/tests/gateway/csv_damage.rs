@@ -388,6 +388,13 @@ fn every_number_after_a_total_label_is_compared() {
         (",", "BatchTotal,{}", "1400.00", "1600.00"),
         (";", "Grand total;{}", "1400", "1500"),
         (",", "Total rows: {}", "7", "8"),
+        (",", "Total rows: {}", "7", "2000"),
+        (",", "Total rows: {}", "7", "2021"),
+        (",", "Total rows,{}", "7", "2000"),
+        (",", "Grand total {} EUR", "1400", "2000"),
+        (",", "Grand total €{}", "1400", "1401"),
+        (";", "Grand total EUR {}.", "1,400", "2,400"),
+        (";", "Total Q1;{} EUR", "1400", "1401"),
         (",", "Total: {} EUR.", "1400.00", "7"),
         (",", "Total: {} (7 payments)", "1400.00", "60.00"),
         (",", "Total: {} (7 payments)", "1400", "60"),
@@ -409,6 +416,10 @@ fn every_number_after_a_total_label_is_compared() {
         "Created;09.01.2021;10:30:15.25",
         "Format version 1.10",
         "Total Energies;2021",
+        "Total payments 2021 EUR",
+        "Total Q1 600 EUR",
+        "Total batch 4711",
+        "Grand total 1 400 EUR",
         "Total;7;Batch;17",
         "Control total;1400.00;20210108",
     ] {
@@ -595,7 +606,28 @@ fn short_rows_that_have_lost_their_line_end_are_refused() {
     }
 }
 
-/// The rows `1,b,10` and `2,b,20` without their line end are also an ordinary row of this file.
+#[test]
+fn second_payee_in_a_name_column_is_refused_if_another_row_is_short() {
+    let import = |rows: [&str; 2]| {
+        let header = "id,payee,amount,reference,payee name,invoice no";
+        import_in_euros(&format!("{header}\n{}\n", rows.join("\n")))
+    };
+    let (joined_row, short_row) = ("A,b,10.00,RentB,b,20.00", "C,b,5.00");
+    for (rows, number) in [([joined_row, short_row], 2), ([short_row, joined_row], 3)] {
+        let error = import(rows).unwrap_err();
+        let expected = format!("row {number}: the row can also be read as two rows");
+        assert!(error.contains(&expected), "{error}");
+    }
+    for rows in [
+        [joined_row, "C,b,5.00,,,"],
+        ["A,b,10.00,Rent,\"b\",4711", short_row],
+    ] {
+        assert_eq!(import(rows).unwrap().len(), 2);
+    }
+}
+
+/// The rows `1,b,10` and `2,b,20` without their line end are also an ordinary row of this file,
+/// which has no other short row.
 #[test]
 #[should_panic(expected = "two short rows were read as one")]
 fn joined_rows_whose_second_payee_is_in_a_name_column_are_refused() {

@@ -89,13 +89,45 @@ fn id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again() {
     assert_eq!(fixture.get_balance(2), "1000001.00");
 }
 
-/// The saved id is also an ordinary one, and its origins with a month's name are not looked up.
+/// Replaces `YYYY` and `YY` with the current year.
+fn fill_year(id: &str) -> String {
+    let time = format_time(read_wall_clock());
+    id.replace("YYYY", &time[..4]).replace("YY", &time[2..4])
+}
+
 #[test]
-#[should_panic(expected = "an id that gained a year was paid again")]
 fn id_that_has_become_a_date_with_a_long_year_is_not_paid_again() {
     let fixture = Fixture::start_cluster(4);
-    import_rows(&fixture, &[("JAN-1", 1)]).expect_code(0);
-    let run = import_rows(&fixture, &[("2027-01-01", 1)]);
+    let dates = [
+        "YYYY-01-02",
+        "1/2/YYYY",
+        "02.01.YYYY",
+        "YY-01-02",
+        "02-01-YY",
+        "2-Jan-YY",
+    ];
+    for (original, forms) in [
+        ("JAN-2", &dates[..]),
+        ("March-05", &["YYYY-03-05", "\"03/05/YY\""]),
+        ("17-OCT", &["10/17/YYYY"]),
+    ] {
+        import_rows(&fixture, &[(original, 1)]).expect_code(0);
+        for id in forms {
+            let expected = format!("{original:?} has paid");
+            import_rows(&fixture, &[(&fill_year(id), 1)]).expect_error(2, &expected);
+        }
+    }
+    import_rows(&fixture, &[(&fill_year("YYYY-01-03"), 1)]).expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000004.00");
+}
+
+/// The saved id is also an ordinary one, and only English names of months are looked up.
+#[test]
+#[should_panic(expected = "an id that gained a year was paid again")]
+fn id_with_a_german_month_that_has_become_a_date_is_not_paid_again() {
+    let fixture = Fixture::start_cluster(4);
+    import_rows(&fixture, &[("OKT-1", 1)]).expect_code(0);
+    let run = import_rows(&fixture, &[(&fill_year("YYYY-10-01"), 1)]);
     assert!(run.code == 2, "an id that gained a year was paid again");
 }
 
@@ -178,6 +210,22 @@ fn import_large_repeat(paid_ids: Range<u32>) -> Run {
 #[test]
 fn rows_that_have_lost_their_zeros_are_found_at_the_end_of_a_large_file() {
     import_large_repeat(1980..2000).expect_error(2, "has paid");
+}
+
+/// The first run has ended after two rows, and the id 1001 is not in the sample of the second.
+#[test]
+fn file_that_has_lost_its_zeros_is_not_paid_again_after_its_first_row_was_rejected() {
+    let fixture = Fixture::start_cluster(4);
+    import_rows(&fixture, &[("01000", 9_000_000), ("01001", 1)]).expect_code(1);
+    let ids: Vec<_> = (1000..2000).map(|id| id.to_string()).collect();
+    let mut rows: Vec<_> = ids.iter().map(|id| (id.as_str(), 1)).collect();
+    for first_amount in [9_000_000, 900] {
+        rows[0].1 = first_amount;
+        import_rows(&fixture, &rows).expect_error(2, "row 2: the id \"01000\" was rejected");
+    }
+    // In a small file, every id is looked up.
+    import_rows(&fixture, &rows[..2]).expect_error(2, "row 3: the id \"01001\" has paid");
+    assert_eq!(fixture.get_balance(2), "1000001.00");
 }
 
 /// The id 1999 is not in the sample of this file.

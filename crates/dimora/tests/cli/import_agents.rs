@@ -221,3 +221,20 @@ fn short_rows_to_two_payees_that_have_lost_their_line_end_pay_nothing() {
     }
     assert_eq!(fixture.get_balance(2), "1000003.00");
 }
+
+#[test]
+fn second_payee_in_an_ignored_column_pays_nothing_if_another_row_is_short() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |rows: [&str; 2]| {
+        let header = "id,payee,amount,reference,route,invoice no";
+        fixture.write_file("rows.csv", &format!("{header}\n{}\n", rows.join("\n")));
+        let options = "--currency EUR --ignore-column route --timeout 60s";
+        fixture.run_as_bank(1, &format!("transfer import rows.csv {options}"))
+    };
+    let (joined_row, short_row) = ("A,bank-2,1.00,RentB,bank-3,20.00", "C,bank-2,1.00");
+    import([joined_row, short_row]).expect_error(2, "row 2: the row can also be read as two rows");
+    import([short_row, joined_row]).expect_error(2, "row 3: the row can also be read as two rows");
+    import([joined_row, "C,bank-2,1.00,,,"]).expect_code(0);
+    import(["D,bank-2,1.00,Rent,North,4711", "E,bank-2,1.00"]).expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000004.00");
+}

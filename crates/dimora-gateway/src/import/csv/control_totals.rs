@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use dimora_types::{Amount, Currency};
+use dimora_types::{Amount, Currency, Timestamp};
 
 use super::amount::{is_currency_unit, split_unit, strip_currency_unit};
 use super::columns::{is_listed, split_words};
@@ -11,6 +11,7 @@ use super::damage::is_year;
 use super::rows::Row;
 use super::title::{is_amount_unit, is_currency_name};
 use crate::import::ImportOptions;
+use crate::import::date_text::convert_to_date;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{
     DecimalSeparator, convert_to_sum_units, format_sum, normalize_cell_number,
@@ -38,6 +39,8 @@ const MAX_VALUE_PART_COUNT: usize = 8;
 /// These limit the work for a title that is full of numbers.
 const MAX_UNLABELLED_TOTAL_COUNT: usize = 256;
 const MAX_JOINED_BYTES: usize = 256;
+/// A smaller number after a phrase such as `Total rows` is a total, and no year.
+const MIN_TITLE_YEAR: i16 = 2020;
 const BRACKETS: [char; 4] = ['(', ')', '[', ']'];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +83,7 @@ impl ControlTotals {
         row: &Row<'_>,
         delimiter: u8,
         options: &ImportOptions,
+        now: Timestamp,
     ) -> Result<bool, Problem> {
         let previous_count = self.stated_totals.len();
         let parts = row.iter_cells().flat_map(split_cell);
@@ -133,7 +137,7 @@ impl ControlTotals {
         }
         let has_total = self.stated_totals.len() > previous_count;
         if !tokens.iter().any(|token| options.is_ignored(token.1)) {
-            self.add_unlabelled_totals(row.number, &tokens, &is_labelled, delimiter);
+            self.add_unlabelled_totals(row, &tokens, &is_labelled, delimiter, now);
         }
         Ok(has_total)
     }
@@ -141,11 +145,14 @@ impl ControlTotals {
     /// Adds the numbers that follow a label, or a phrase such as `Grand total`, and are not its value.
     fn add_unlabelled_totals(
         &mut self,
-        row_number: u64,
+        row: &Row<'_>,
         tokens: &[(Option<TotalKind>, &str)],
         is_labelled: &[bool],
         delimiter: u8,
+        now: Timestamp,
     ) {
+        let years = MIN_TITLE_YEAR..=convert_to_date(now).year() + 1;
+        let is_recent_year = |text: &str| text.parse().is_ok_and(|year| years.contains(&year));
         // The kinds of an amount and of a whole number, which the last text has determined.
         let (mut amount_kind, mut whole_kind) = (None, None);
         for (index, &(kind, text)) in tokens.iter().enumerate() {
@@ -175,14 +182,26 @@ impl ControlTotals {
                     None => (None, None),
                 };
             }
+            // In `Total rows: 2026`, the number is the value of the phrase.
+            let follows_colon = || {
+                let label = format!("{}:", tokens[index.saturating_sub(1)].1);
+                row.iter_cells().any(|cell| cell.contains(&label))
+            };
             let (kind, numbers) = match (amount_kind, whole_kind) {
                 _ if is_labelled[index] => continue,
                 _ if is_text && has_unspecified_label(text) => {
-                    (TotalKind::PossibleSum, list_amounts(text))
+                    let amounts = list_amounts_with_currency(text).into_iter();
+                    let amounts = amounts.filter(|it| !has_cents(it) && !is_recent_year(it));
+                    (
+                        TotalKind::PossibleSum,
+                        amounts.chain(list_amounts(text)).collect(),
+                    )
                 }
                 (Some(kind), _) if !is_number => (kind, list_amounts(text)),
-                (Some(kind), _) if has_cents(number) => (kind, vec![number]),
-                (_, Some(kind)) if is_number && !is_year(number) => (kind, vec![number]),
+                (Some(kind), _) if has_cents(number) || number != text => (kind, vec![number]),
+                (_, Some(kind)) if is_number && (!is_recent_year(number) || follows_colon()) => {
+                    (kind, vec![number])
+                }
                 _ => continue,
             };
             let free_count = MAX_UNLABELLED_TOTAL_COUNT.saturating_sub(self.stated_totals.len());
@@ -193,7 +212,7 @@ impl ControlTotals {
                     values.extend(list_joined_values(tokens, index));
                 }
                 self.stated_totals.push(StatedTotal {
-                    row_number,
+                    row_number: row.number,
                     kind,
                     text: number.to_owned(),
                     unit: String::new(),
@@ -333,6 +352,21 @@ fn list_amounts(text: &str) -> Vec<&str> {
     runs.map(|run| run.trim_matches(|it| !is_digit(it)))
         .filter(|number| has_cents(number) && !list_values(number).is_empty())
         .collect()
+}
+
+/// Returns each number in running text that has a currency beside it, as in `60 EUR` or `€60`.
+fn list_amounts_with_currency(text: &str) -> Vec<&str> {
+    let words = text.split_whitespace().map(|it| it.trim_matches(BRACKETS));
+    let words: Vec<_> = words.map(|word| word.trim_end_matches('.')).collect();
+    let is_unit =
+        |word: &&str| !word.contains(is_digit) && strip_currency_unit(&format!("0 {word}")) == "0";
+    let get_amount = |index: usize| {
+        let number = strip_currency_unit(words[index]);
+        let neighbours = &words[index.saturating_sub(1)..words.len().min(index + 2)];
+        let has_unit = number != words[index] || neighbours.iter().any(is_unit);
+        (has_unit && !list_values(number).is_empty()).then_some(number)
+    };
+    (0..words.len()).filter_map(get_amount).collect()
 }
 
 /// Splits `cell` at each `=` and `:`, except inside a time such as `10:30:15.25`.

@@ -1,6 +1,8 @@
 //! Detects a row that would be read as another payment than its author wrote: one with shifted
 //! cells, or with a quote that hides other rows.
 
+use std::collections::BTreeMap;
+
 use dimora_types::Currency;
 use jiff::civil::Date;
 
@@ -21,6 +23,8 @@ const TOTAL_WORDS: &str = "total totals subtotal subtotals grandtotal sum summe 
     soustotal totalgeneral somme suma summa totalt итог итого 集計 合計 小計 汇总 合计";
 /// Limits the lines of a row's own cell that are searched for that row, and with them the work.
 const MAX_CELL_LINE_COUNT: usize = 8;
+/// Limits the memory for a file whose rows all have the same length.
+const MAX_DEFERRED_PAYEE_COUNT: usize = 1000;
 const LINE_BREAKS: [char; 2] = ['\r', '\n'];
 
 /// Compares each row with the header and with the rows before it.
@@ -31,6 +35,10 @@ pub struct DamageDetector {
     has_mixed_cell_counts: bool,
     /// The first short row that is refused if the rows differ in length.
     short_row: Option<ImportError>,
+    /// The first row that is two rows to one payee if the rows differ in length.
+    joined_row: Option<ImportError>,
+    /// Likewise, the texts that may name another payee, each with the number of its first row.
+    deferred_payees: BTreeMap<String, u64>,
 }
 
 impl DamageDetector {
@@ -94,6 +102,43 @@ impl DamageDetector {
         let error = self.short_row.take_if(|_| self.has_mixed_cell_counts);
         error.map_or(Ok(()), Err)
     }
+
+    /// Two short rows that have lost their line end, as in `1,bank-2,102,bank-3,20`, have the cells
+    /// of one row. Only the second payee shows that, so this refuses a text cell in its position that
+    /// repeats the row's payee, and returns the checks that no other such cell names a member.
+    ///
+    /// A name or an ignored column ordinarily has a member, so it counts only in a file whose rows
+    /// differ in length.
+    pub fn check_joined_rows(
+        &mut self,
+        row: &Row<'_>,
+        header: &Header,
+        has_default_currency: bool,
+    ) -> Result<Vec<AgentCheck>, ImportError> {
+        let build_check = |text: &str, party| AgentCheck::for_free_text("", party, text);
+        let mut checks = Vec::new();
+        for (kind, text) in list_second_payees(row, header, has_default_currency) {
+            let is_deferred = !matches!(kind, ColumnKind::Reference | ColumnKind::Harmless)
+                && !self.has_mixed_cell_counts;
+            let build_error = || Problem::JoinedRows(text.to_owned()).at(Location::Row(row.number));
+            match (text == row.get_cell(header.payee), is_deferred) {
+                (true, false) => return Err(build_error()),
+                (true, true) => _ = self.joined_row.get_or_insert_with(build_error),
+                (false, false) => checks.extend(build_check(text, Party::NonMember(None))),
+                (false, true) if self.deferred_payees.len() < MAX_DEFERRED_PAYEE_COUNT => {
+                    (self.deferred_payees.entry(text.to_owned())).or_insert(row.number);
+                }
+                (false, true) => {}
+            }
+        }
+        if self.has_mixed_cell_counts {
+            self.joined_row.take().map_or(Ok(()), Err)?;
+            for (text, row_number) in std::mem::take(&mut self.deferred_payees) {
+                checks.extend(build_check(&text, Party::NonMember(Some(row_number))));
+            }
+        }
+        Ok(checks)
+    }
 }
 
 /// Returns the number of cells up to the last currency or date. Both are validated, so no cell
@@ -151,39 +196,29 @@ pub fn check_split_amount(
     Ok(())
 }
 
-/// Two short rows that have lost their line end, as in `1,bank-2,102,bank-3,20`, have the cells of
-/// one row. Only the second payee shows that, so this refuses a text cell in its position that
-/// repeats the row's payee, and returns the checks that no other such cell names a member.
-pub fn check_joined_rows(
-    row: &Row<'_>,
-    header: &Header,
+/// Returns each unquoted text cell that would be the second payee if `row` were two short rows
+/// without their line end, with the kind of its column.
+fn list_second_payees<'a>(
+    row: &'a Row<'_>,
+    header: &'a Header,
     has_default_currency: bool,
-) -> Result<Vec<AgentCheck>, Problem> {
-    let (payee, mut checks) = (row.get_cell(header.payee), Vec::new());
+) -> impl Iterator<Item = (ColumnKind, &'a str)> {
     let last_required = header.id.max(header.payee).max(header.amount);
     // The cell at `start` has the end of the first row and the start of the second.
-    for start in last_required.max(count_verified_cells(row, header))..row.cell_count() {
+    let starts = last_required.max(count_verified_cells(row, header))..row.cell_count();
+    starts.filter_map(move |start| {
         let get_cell = |index: usize| row.get_cell(start + index);
-        let kind = header.columns.get(start + header.payee).map(|it| it.kind);
+        let kind = header.columns.get(start + header.payee)?.kind;
         let (second_payee, currency) =
             (get_cell(header.payee), header.currency.map_or("", get_cell));
-        let is_transfer = matches!(kind, Some(ColumnKind::Reference | ColumnKind::Harmless))
+        let is_transfer = kind.is_free_text()
             && !row.is_quoted(start + header.payee)
             && !get_cell(header.id).is_empty()
-            && can_be_payee(second_payee, payee)
+            && can_be_payee(second_payee, row.get_cell(header.payee))
             && (is_currency(currency) || (currency.is_empty() && has_default_currency))
             && is_number(get_cell(header.amount));
-        if is_transfer && second_payee == payee {
-            return Err(Problem::JoinedRows(payee.to_owned()));
-        } else if is_transfer {
-            checks.extend(AgentCheck::for_free_text(
-                "",
-                Party::NonMember,
-                second_payee,
-            ));
-        }
-    }
-    Ok(checks)
+        is_transfer.then_some((kind, second_payee))
+    })
 }
 
 /// Digits are a member id only in a file that has one as `other_payee`.

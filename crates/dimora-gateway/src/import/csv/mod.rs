@@ -24,8 +24,8 @@ use self::amount::{RoundingDetector, is_currency_unit, parse_amount};
 use self::columns::{ColumnKind, is_listed};
 use self::control_totals::ControlTotals;
 use self::damage::{
-    DamageDetector, check_comment, check_date_id, check_enclosed_rows, check_joined_rows,
-    check_split_amount, check_total_label, is_defective_transfer, read_total_row,
+    DamageDetector, check_comment, check_date_id, check_enclosed_rows, check_split_amount,
+    check_total_label, is_defective_transfer, read_total_row,
 };
 pub use self::header::{Header, find_header};
 use self::rows::{Row, RowReader};
@@ -85,7 +85,7 @@ pub fn read_csv(
             end.map_err(locate)?;
             check_split_amount(&row, header, instruction.currency).map_err(locate)?;
             detector.check_short_row(&row, header, instruction.currency)?;
-            checks.extend(check_joined_rows(&row, header, has_default_currency).map_err(locate)?);
+            checks.extend(detector.check_joined_rows(&row, header, has_default_currency)?);
             let amount = row.get_cell(header.amount);
             separators.check_amount(amount, instruction.currency, row.number)?;
             rounding.add_amount(amount, instruction.currency, row.number);
@@ -111,7 +111,7 @@ fn check_title(
     totals: &mut ControlTotals,
 ) -> Result<bool, Problem> {
     check_enclosed_rows(row, header)?;
-    let has_total = totals.add_title(row, header.delimiter, options)?;
+    let has_total = totals.add_title(row, header.delimiter, options, now)?;
     // Sorting a sheet together with its header moves transfers above it.
     let resembles_transfer = parse_payment(row, header, options).is_ok()
         || (!has_total && is_defective_transfer(row, header));

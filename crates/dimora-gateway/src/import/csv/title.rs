@@ -5,6 +5,7 @@ use dimora_types::{Currency, Label, Timestamp};
 use super::columns::{ColumnKind, classify_column, is_listed, split_words};
 use super::stop_phrases::{has_stop_phrase, list_plain_words};
 use crate::import::agents::{AgentCheck, Party};
+use crate::import::date_text::{convert_to_date, find_earliest_date};
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
 
@@ -12,6 +13,8 @@ use crate::import::error::Problem;
 pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s \
     x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
     milioni";
+/// Abbreviations that state a scale only beside a number or a currency.
+const SCALE_ABBREVIATIONS: &str = "k m mn bn mrd";
 /// These are currency codes only in capitals.
 pub const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
 /// Names and symbols, with the currencies that use them.
@@ -147,7 +150,7 @@ pub fn is_currency_name(word: &str, currency: Currency) -> bool {
 /// Returns true if `word` can follow a number as its currency or its scale.
 pub fn is_amount_unit(word: &str) -> bool {
     let word = word.to_lowercase();
-    is_listed("k m mn bn mrd", &word)
+    is_listed(SCALE_ABBREVIATIONS, &word)
         || is_listed(SCALE_WORDS, &word)
         || (CURRENCY_NAMES.iter()).any(|(names, _)| is_listed(names, &word))
 }
@@ -181,7 +184,7 @@ fn has_spanish_thousands(title: &str) -> bool {
     has_phrase || words.last().is_some_and(|word| word == "miles")
 }
 
-/// Finds a word such as `kEUR`, `TUSD`, `k€` or `$m`.
+/// Finds a word such as `kEUR`, `TUSD`, `k€` or `$m`, or two such as `EUR k` or `(M EUR)`.
 fn has_scaled_currency(title: &str) -> bool {
     const FACTORS: [char; 5] = ['k', 'K', 'm', 'M', 'T'];
     let is_currency = |text: &str| {
@@ -191,10 +194,28 @@ fn has_scaled_currency(title: &str) -> bool {
                 && text.parse::<Currency>().is_ok())
     };
     let mut words = title.split(|it: char| !it.is_alphabetic() && !"€$£".contains(it));
-    words.any(|word| {
+    let has_scaled_word = words.any(|word| {
         word.strip_prefix(FACTORS).is_some_and(is_currency)
             || word.strip_suffix(FACTORS).is_some_and(is_currency)
-    })
+            || (SCALE_ABBREVIATIONS
+                .split(' ')
+                .filter_map(|it| word.strip_suffix(it)))
+            .any(is_currency)
+    });
+    let words = title.split(|it: char| it.is_whitespace() || "()[]:=,;".contains(it));
+    let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
+    let is_scaled_pair = |(index, pair): (usize, &[&str])| {
+        // A capital before further words can be an initial, as in `EUR M. Smith`.
+        let is_last = index + 2 == words.len();
+        let follows_preposition = index > 0 && words[index - 1].eq_ignore_ascii_case("in");
+        let is_factor = |word: &str| {
+            is_listed(SCALE_ABBREVIATIONS, &word.to_lowercase())
+                && (is_last || follows_preposition || word.contains(char::is_lowercase))
+        };
+        let [first, second] = [pair[0], pair[1].trim_end_matches('.')];
+        (is_currency(first) && is_factor(second)) || (is_factor(first) && is_currency(second))
+    };
+    has_scaled_word || words.windows(2).enumerate().any(is_scaled_pair)
 }
 
 /// Finds `EUR 000`, `€000` or `in 1000`.
@@ -226,15 +247,20 @@ fn has_other_currency(title: &str, currency: Currency) -> bool {
 }
 
 fn has_future_date(title: &str, now: Timestamp) -> bool {
-    let mut words: Vec<_> = title
-        .split([' ', ':', '(', ')', '[', ']', '\'', '"'])
-        .collect();
+    let today = convert_to_date(now);
+    // It returns `None` if `text` is no date.
+    let is_future = |text: &str| match TimeRange::parse(text, DateKind::Settlement, now) {
+        Ok(_) => Some(false),
+        Err(Problem::FutureSettlement(_)) => Some(true),
+        Err(_) => find_earliest_date(text, today).map(|date| date > today),
+    };
+    let words = title.split(|it: char| it.is_whitespace() || ":=;|()[]'\"".contains(it));
+    let mut words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
     // The end of an accounting period that has begun is no execution date.
     let is_period = (words.iter()).any(|word| is_listed("period zeitraum", &word.to_lowercase()));
-    let range_index = words.windows(3).position(|range| {
-        is_listed("- – to bis", range[1])
-            && TimeRange::parse(range[0], DateKind::Settlement, now).is_ok()
-    });
+    let range_index = words
+        .windows(3)
+        .position(|range| is_listed("- – to bis", range[1]) && is_future(range[0]) == Some(false));
     if let Some(index) = range_index.filter(|_| is_period) {
         words.remove(index + 2);
     }
@@ -244,8 +270,7 @@ fn has_future_date(title: &str, now: Timestamp) -> bool {
     let swap_day = |it: &[&str]| format!("{} {} {}", it[1].trim_end_matches(','), it[0], it[2]);
     (phrases.chain(words.windows(3).map(swap_day))).any(|text| {
         let text = text.trim_end_matches([',', '.', ';']);
-        let result = TimeRange::parse(text, DateKind::Settlement, now);
         // A bare number is more often a batch number than a date.
-        text.contains(['-', '.', '/', ' ']) && matches!(result, Err(Problem::FutureSettlement(_)))
+        text.contains(['-', '.', '/', ' ']) && is_future(text) == Some(true)
     })
 }
