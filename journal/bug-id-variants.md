@@ -9,7 +9,7 @@
 - **Second find**, by a model that converted files with LibreOffice: `17.20` became `17.2`, `2027-1-1` became `2027-01-01`, and `1/27` became `01/27/27`. A decimal id is now looked up with more zeros, ISO dates are no longer exempt, and a date is looked up without its year (`file_whose_decimal_ids_have_lost_their_zeros_is_not_paid_again`).
 - **Third find**, by the same model: after an interrupted import, the first id had had no zeros to lose, and the shortest had not been sent. Now each id that is shorter than all before it is looked up, which includes the first that lost a zero (`partly_paid_file_that_has_lost_its_zeros_is_not_paid_again`).
 - **Fourth find**, by a model that tested these fixes: `18.15` became `18,15`, and an ISO date took the place of the local one that had changed. Both separators, and one date of each kind, are now looked up. It also found `12-3-10` refused after `12-3`, so a date is looked up without its year only if that is about the current one. And an unchanged file with `5.90` before `5.9` could not be resumed, so a spelling that is an id of the file itself is skipped (`partly_paid_file_with_two_spellings_as_ids_is_resumed`).
-- **Fifth find**, by a model: `17.10` that became `17.1` after `17.9`, and `42` among new rows, were not sampled and paid again. Now every id with other spellings is looked up, up to 250; of more, the 250 with the lowest hashes are, beside the earlier samples. At most 128 reads are in flight (`row_that_has_lost_a_trailing_zero_is_not_paid_again_after_a_short_id`, `row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows`, `rows_that_have_lost_their_zeros_are_found_at_the_end_of_a_large_file`).
+- **Fifth find**, by a model: `17.10` that became `17.1` after `17.9`, and `42` among new rows, were not sampled and paid again. Now every id with other spellings is looked up, up to 250; of more, the 250 with the lowest hashes are, beside the earlier samples. The reads in flight are [limited](bug-lookups-on-a-slow-uplink.md) (`row_that_has_lost_a_trailing_zero_is_not_paid_again_after_a_short_id`, `row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows`, `rows_that_have_lost_their_zeros_are_found_at_the_end_of_a_large_file`).
 - **Cost of that:** 4,750 reads for 250 or more numeric ids, and 11,750 for decimal ones. In single runs on a loaded host with 4 nodes, comparing a test build with the release before, 250 numeric rows took 0.9 s instead of 0.1 s, 100,000 took 2.4 s instead of 1.0 s, and 100,000 decimal ones 5.4 s instead of 1.5 s; 100,000 text ids, which need no read, took 1.7 s instead of 1.1 s. With 13 nodes, 250 numeric rows took 6 s instead of 0.8 s on an uplink of 1 Mbit/s, and 30 s instead of 1.6 s on 256 kbit/s. Without the bound, 100,000 numeric rows would need 1.9 million reads.
 - **Sixth find**, by a model: `JAN-1` became `01/01/27`. Its origins depend on the language, so they are not looked up. Instead an unquoted CSV id that is a date of three two-digit parts with `/` or `.` is refused (`unquoted_id_in_the_short_date_format_of_a_spreadsheet_is_refused`, `id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again`). The cost: a true id of that form needs quotes, which keep its derived id. Three ids in `file_whose_ids_have_become_dates_is_not_paid_again` are now quoted, so that they still reach the lookup.
 - **Seventh find**, by a model: the only sampled row had been rejected, so its other spelling did not count, and the other 49 rows were paid again. The lookup of 250 ids covers that file. In a larger one, a rejection with the row's payee or amount now refuses the file too (`file_that_has_lost_its_zeros_is_not_paid_again_after_its_first_row_was_rejected`). The cost: over 250 rejected rows cannot be sent again under ids that differ only in their zeros.

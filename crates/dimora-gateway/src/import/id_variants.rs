@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
+use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Label, TransferId, TransferKey, TransferRecord, TransferStatus};
 use encoding_rs::Encoding;
-use futures::{StreamExt as _, TryStreamExt as _};
+use futures::StreamExt as _;
+use futures::stream::FuturesOrdered;
 use jiff::civil::Date;
 
 use super::date_text::convert_to_date;
@@ -20,8 +22,10 @@ use super::text_id::split_date_parts;
 
 /// In a file with up to this many ids that have other spellings, each is looked up.
 const MAX_UNIFORM_ROW_COUNT: usize = 250;
-/// Bounds the bytes that wait on a slow uplink.
-const MAX_CONCURRENT_READ_COUNT: usize = 128;
+const MIN_CONCURRENT_READ_COUNT: usize = 16;
+const MAX_CONCURRENT_READ_COUNT: usize = 512;
+/// How long reads may wait behind each other. Overdue ones are copied, which overloads a slow uplink.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// The digits of a 64-bit number.
 const MAX_PADDED_LENGTH: usize = 20;
 /// How many zeros a decimal id may have lost before and after its digits.
@@ -294,13 +298,44 @@ pub(super) async fn find_paid_variant(
         let payee = payees[&sample.row.payee];
         checks.extend((sample.variants.iter()).map(|it| check_variant(client, sample, payee, it)));
     }
-    let mut results = futures::stream::iter(checks).buffered(MAX_CONCURRENT_READ_COUNT);
-    while let Some(result) = results.try_next().await? {
-        if result.is_some() {
-            return Ok(result);
+    let mut checks = checks.into_iter();
+    let (mut pending_checks, mut window) = (FuturesOrdered::new(), ReadWindow::new());
+    loop {
+        let free_count = window.read_count.saturating_sub(pending_checks.len());
+        for check in checks.by_ref().take(free_count) {
+            let sent_at = Instant::now();
+            pending_checks.push_back(async move { (check.await, sent_at.elapsed()) });
+        }
+        match pending_checks.next().await {
+            Some((Ok(None), latency)) => window.record_latency(latency),
+            Some((result, _)) => return result,
+            None => return Ok(None),
         }
     }
-    Ok(None)
+}
+
+/// The number of concurrent reads. It follows their latency, because the uplink's rate is unknown
+/// and other imports may share it.
+struct ReadWindow {
+    read_count: usize,
+    min_latency: Duration,
+}
+
+impl ReadWindow {
+    fn new() -> Self {
+        Self {
+            read_count: MIN_CONCURRENT_READ_COUNT,
+            min_latency: Duration::MAX,
+        }
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        self.min_latency = self.min_latency.min(latency);
+        self.read_count = match latency - self.min_latency <= MAX_QUEUE_DELAY {
+            true => MAX_CONCURRENT_READ_COUNT.min(self.read_count + 1),
+            false => MIN_CONCURRENT_READ_COUNT.max(self.read_count - 1),
+        };
+    }
 }
 
 async fn check_variant(
@@ -334,4 +369,45 @@ async fn read_record(
 ) -> Result<Option<TransferRecord>, ClientError> {
     let payer = client.bank()?;
     Ok(client.get_transfer(TransferKey { payer, id }).await?.value)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Returns the largest window and latency of 5,000 reads at a round trip of 300 ms, if the
+    /// uplink takes `upload_time` for each.
+    fn simulate_reads(upload_time: Duration) -> (usize, Duration) {
+        let (mut window, mut pending_reads) = (ReadWindow::new(), VecDeque::new());
+        let [mut now, mut uplink_free_at, mut max_latency] = [Duration::ZERO; 3];
+        let mut max_count = 0;
+        for _ in 0..5000 {
+            while pending_reads.len() < window.read_count {
+                uplink_free_at = uplink_free_at.max(now) + upload_time;
+                pending_reads.push_back((now, uplink_free_at + Duration::from_millis(300)));
+            }
+            let (sent_at, answered_at) = pending_reads.pop_front().unwrap();
+            now = answered_at;
+            window.record_latency(answered_at - sent_at);
+            max_latency = max_latency.max(answered_at - sent_at);
+            max_count = max_count.max(window.read_count);
+        }
+        (max_count, max_latency)
+    }
+
+    #[test]
+    fn read_window_fills_a_fast_uplink_and_keeps_the_queue_of_a_slow_one_short() {
+        let (read_count, _) = simulate_reads(Duration::from_micros(10));
+        assert_eq!(read_count, MAX_CONCURRENT_READ_COUNT);
+        // A quarter of 256 kbit/s takes 20 ms for a read.
+        for upload_ms in [1, 5, 20] {
+            let (_, latency) = simulate_reads(Duration::from_millis(upload_ms));
+            assert!(
+                latency < Duration::from_secs(1),
+                "{upload_ms} ms: {latency:?}"
+            );
+        }
+    }
 }
