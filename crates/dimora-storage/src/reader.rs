@@ -326,6 +326,16 @@ impl Reader {
 
     /// Returns exactly the entries of `range`, limited to the first [`MAX_PAGE_ENTRY_COUNT`].
     pub fn read_history(&self, range: &HistoryRange) -> Result<HistoryPage> {
+        self.read_history_prefix(range, u32::MAX)
+    }
+
+    /// Like [`Self::read_history`], and ends before the first entry that needs more than
+    /// `max_request_count` requests of the log. It returns at least the first entry.
+    pub fn read_history_prefix(
+        &self,
+        range: &HistoryRange,
+        max_request_count: u32,
+    ) -> Result<HistoryPage> {
         let entry_count = u64::from(range.entry_count).min(MAX_PAGE_ENTRY_COUNT as u64);
         let Some(start) = range.first_sequence.checked_sub(1) else {
             return Ok(HistoryPage::NotReady);
@@ -355,7 +365,8 @@ impl Reader {
             };
             stored_entries.extend(chunk.entries);
         }
-        let mut resolver = EntryResolver::new(&self.log);
+        let mut resolver =
+            EntryResolver::new(&self.log).with_request_limit(max_request_count.max(1));
         let selected = stored_entries
             .iter()
             .skip((start % CHUNK_ENTRY_COUNT) as usize);

@@ -17,6 +17,8 @@ pub(crate) struct EntryResolver<'a> {
     request: Option<((Height, u32), SignedRequest)>,
     /// Its transfers, once a second entry has needed one.
     transfers: Vec<Transfer>,
+    /// The further requests that it may read.
+    remaining_request_count: u32,
 }
 
 impl<'a> EntryResolver<'a> {
@@ -27,7 +29,14 @@ impl<'a> EntryResolver<'a> {
             block: None,
             request: None,
             transfers: Vec::new(),
+            remaining_request_count: u32::MAX,
         }
+    }
+
+    /// Has [`Self::resolve_entries`] stop before the first entry that needs a further request.
+    pub fn with_request_limit(mut self, request_count: u32) -> Self {
+        self.remaining_request_count = request_count;
+        self
     }
 
     /// Returns `None` if an entry is missing, or if its block is pruned or damaged.
@@ -42,6 +51,13 @@ impl<'a> EntryResolver<'a> {
                 ChunkEntry::Missing => return Ok(None),
                 ChunkEntry::Whole(entry) => (**entry).clone(),
                 ChunkEntry::Pointer(content, source) => {
+                    let position = (content.height, source.request_index);
+                    if self.request.as_ref().is_none_or(|it| it.0 != position) {
+                        if self.remaining_request_count == 0 {
+                            break;
+                        }
+                        self.remaining_request_count -= 1;
+                    }
                     match self.build_entry(sequence, *content, *source) {
                         Err(error) if error.is_damage() => return Ok(None),
                         result => result?,

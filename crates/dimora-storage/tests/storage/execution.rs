@@ -174,3 +174,31 @@ fn a_block_out_of_order_is_refused() {
     assert!(is_refused(store.writer.commit(&script.build_group(2))));
     assert!(is_refused(script.execute_block(&mut store, 2)));
 }
+
+#[test]
+fn a_history_prefix_has_all_entries_of_the_requests_that_it_reads() {
+    let script = Script::generate(6, 60, 3600);
+    let reader = script.open_store(&script.write_disk()).unwrap().reader;
+    let read_entries = |offset: usize, entry_count: usize, max_request_count| {
+        let range = HistoryRange {
+            bank: BankId(2),
+            currency: Currency::EUR,
+            first_sequence: offset as u64 + 1,
+            entry_count: entry_count as u32,
+        };
+        match reader.read_history_prefix(&range, max_request_count) {
+            Ok(HistoryPage::Entries(entries)) => entries,
+            result => panic!("{result:?}"),
+        }
+    };
+    let expected = read_entries(0, 100, u32::MAX);
+    assert_eq!(expected.len(), 100);
+    let (mut entries, mut slice_count) = (Vec::new(), 0);
+    while entries.len() < expected.len() {
+        entries.extend(read_entries(entries.len(), 100 - entries.len(), 1));
+        slice_count += 1;
+    }
+    assert_eq!(entries, expected);
+    // The script has 12 requests with transfers.
+    assert!((2..=12).contains(&slice_count), "{slice_count}");
+}
