@@ -1,19 +1,14 @@
-# Statements and feeds of large requests were slow on a busy node
+# History pages of a bulk request decoded it for every four entries
 
-**Found by** a model that tested the `core` area, as a regression from `b6509b0`.
+**Found by** two models, on real nodes. It was a regression against b6509b0. After one request of 8,192 transfers with non-ASCII references, the payee's feed needed 17 s for them, and most of 32 concurrent exports were aborted. On saturated cores, ASCII references were 6 to 10 times slower too.
 
-**Symptom.** On saturated cores, the entries of a request of 8,192 transfers were read 6 to 10 times slower than in `b6509b0`, and a feed
-could fall behind for good.
+**Cause.** A node reads a page in slices, and sized each by the time of the previous one. Each slice read and decoded its requests again. Once one request took more than the target of 5 ms, the slices stayed at 4 entries, and a page decoded it 250 times.
 
-**Cause.** [Slices are sized by their time](bug-feeds-livelock.md), and each reads and decodes its request anew. Once that
-alone took over 5 ms, every slice had 4 entries, which made it no cheaper.
+**Fix.** A slice has no size. It ends before it would read another request, once it has 4 entries and has taken 5 ms. So a page reads each request once, and nothing is kept between slices.
+In one run each on a loaded host, the feed took 0.2 s and the 32 exports 2 s. With b6509b0 they took 0.5 s and 10 s. Before the fix the feed took 2.6 s, and no export finished.
 
-**Fix.** The time now sets how many requests a slice may read. A slice takes up to 128 entries from those.
+**Replaced.** A first fix sized a slice by its requests, with up to 128 entries. That still decoded a request 8 times per page, and a slice after cheap ones could read 128 large requests.
 
-**Measured** once each, with the whole cluster on one core: a CSV statement of 8,192 entries took 4.4 s before and 0.8 s after,
-in development builds, and 0.6 s in the release build of `b6509b0`.
+**Cost.** A slice may now look up all 17 chunks of a page instead of 3. It reads at most 4 requests or one beyond the 5 ms, where it could read 128.
 
-**Test.** `a_history_prefix_has_all_entries_of_the_requests_that_it_reads`, in the storage crate. Only the tester's script
-covers the node's loop.
-
-**Cost.** A slice that ends early has looked up the history chunks of 128 entries, at most three.
+**Tests.** `history::the_prefixes_of_a_page_read_each_request_once` counts the bytes read. It fails if a prefix ends within a request, or goes on to another. `execution::a_history_prefix_has_all_entries_*` covers mixed entries. Only the testers' scripts cover the node's loop.

@@ -326,15 +326,15 @@ impl Reader {
 
     /// Returns exactly the entries of `range`, limited to the first [`MAX_PAGE_ENTRY_COUNT`].
     pub fn read_history(&self, range: &HistoryRange) -> Result<HistoryPage> {
-        self.read_history_prefix(range, u32::MAX)
+        self.read_history_prefix(range, |_| false)
     }
 
-    /// Like [`Self::read_history`], and ends before the first entry that needs more than
-    /// `max_request_count` requests of the log. It returns at least the first entry.
+    /// Like [`Self::read_history`], but calls `should_stop` with the number of entries so far before it reads
+    /// a request, and returns those if that is true. So a prefix never ends within the entries of one request.
     pub fn read_history_prefix(
         &self,
         range: &HistoryRange,
-        max_request_count: u32,
+        should_stop: impl Fn(usize) -> bool,
     ) -> Result<HistoryPage> {
         let entry_count = u64::from(range.entry_count).min(MAX_PAGE_ENTRY_COUNT as u64);
         let Some(start) = range.first_sequence.checked_sub(1) else {
@@ -352,7 +352,7 @@ impl Reader {
                 .map(|n| history.start_chunk_lookup(range.bank, range.currency, n))
                 .collect()
         };
-        let mut stored_entries = Vec::new();
+        let (mut resolver, mut entries) = (EntryResolver::new(&self.log), Vec::new());
         for lookup in lookups {
             let result = lookup.read_value();
             let has_read_error = result.as_ref().is_err_and(StorageError::is_unreadable);
@@ -363,15 +363,18 @@ impl Reader {
             let Some(chunk) = chunk.and_then(|chunk| decode_chunk(&chunk).ok()) else {
                 return Ok(HistoryPage::Unavailable);
             };
-            stored_entries.extend(chunk.entries);
+            let first_index = start + entries.len() as u64;
+            let selected = (chunk.entries.iter()).skip((first_index % CHUNK_ENTRY_COUNT) as usize);
+            for (index, stored) in (first_index..end).zip(selected) {
+                if resolver.needs_log_read(stored) && should_stop(entries.len()) {
+                    return Ok(HistoryPage::Entries(entries));
+                }
+                let Some(entry) = resolver.resolve_entry(index + 1, stored)? else {
+                    return Ok(HistoryPage::Unavailable);
+                };
+                entries.push(entry);
+            }
         }
-        let mut resolver =
-            EntryResolver::new(&self.log).with_request_limit(max_request_count.max(1));
-        let selected = stored_entries
-            .iter()
-            .skip((start % CHUNK_ENTRY_COUNT) as usize);
-        let entries =
-            resolver.resolve_entries(range.first_sequence, selected.take(entry_count as usize))?;
-        Ok(entries.map_or(HistoryPage::Unavailable, HistoryPage::Entries))
+        Ok(HistoryPage::Entries(entries))
     }
 }

@@ -16,12 +16,10 @@ use super::member::Member;
 
 const READER_THREAD_COUNT: usize = 2;
 
-/// The requests that a query's first slice may read, and any slice. Reading a request costs far more than
-/// taking further entries from it.
-const MIN_SLICE_REQUEST_COUNT: u32 = 4;
-const MAX_SLICE_ENTRY_COUNT: u32 = 128;
+/// The entries that a slice reads regardless of time. Each can cost reading a whole request.
+const MIN_SLICE_ENTRY_COUNT: usize = 4;
 
-/// A slice that takes less is followed by a larger one, and any other by a smaller one.
+/// After this time a slice reads no further request, and ends with the entries of the current one.
 const TARGET_SLICE_TIME: Duration = Duration::from_millis(5);
 
 /// By default a client has given up on a query by this time, so no further slice of it is read.
@@ -73,54 +71,45 @@ impl DiskReader {
         range: HistoryRange,
     ) -> Result<Vec<AccountEntry>, Refusal> {
         let deadline = tokio::time::Instant::now() + HISTORY_QUERY_TIMEOUT;
-        let (mut entries, mut request_count) = (Vec::new(), MIN_SLICE_REQUEST_COUNT);
+        let mut entries = Vec::new();
         while let offset = entries.len() as u32
             && offset < range.entry_count
         {
-            let slice = HistoryRange {
+            let remainder = HistoryRange {
                 first_sequence: range.first_sequence.saturating_add(offset.into()),
-                entry_count: MAX_SLICE_ENTRY_COUNT.min(range.entry_count - offset),
+                entry_count: range.entry_count - offset,
                 ..range
             };
-            let read = self.read(member, move |reader| {
-                let started_at = Instant::now();
-                let result = read_entries(reader, &slice, request_count)?;
-                Ok(result.map(|entries| (entries, started_at.elapsed())))
-            });
+            let read = self.read(member, move |reader| read_slice(reader, &remainder));
             // The smallest query is always answered, so that every reader advances.
-            let (mut slice_entries, read_time) = match offset {
+            let mut slice_entries = match offset {
                 0 => read.await?,
                 _ => (tokio::time::timeout_at(deadline, read).await)
                     .map_err(|_| Refusal::Overloaded)??,
             };
             entries.append(&mut slice_entries);
-            request_count = match read_time < TARGET_SLICE_TIME {
-                true => MAX_SLICE_ENTRY_COUNT.min(4 * request_count),
-                false => MIN_SLICE_REQUEST_COUNT.max(request_count / 2),
-            };
         }
         Ok(entries)
     }
 }
 
-fn read_entries(
-    reader: &Reader,
-    range: &HistoryRange,
-    max_request_count: u32,
-) -> DiskResult<Vec<AccountEntry>> {
-    Ok(
-        match reader.read_history_prefix(range, max_request_count)? {
-            HistoryPage::Entries(entries) => Ok(entries),
-            HistoryPage::NotReady => Err(Refusal::NotReady),
-            // Any other loss heals, so the bank may ask again.
-            HistoryPage::Unavailable => {
-                match reader.is_page_pruned(range.bank, range.currency, range.first_sequence)? {
-                    true => Err(Refusal::Pruned),
-                    false => Err(Refusal::NotReady),
-                }
+/// Returns the first entries of `range`.
+fn read_slice(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<AccountEntry>> {
+    let started_at = Instant::now();
+    let should_stop = |entry_count| {
+        entry_count >= MIN_SLICE_ENTRY_COUNT && started_at.elapsed() >= TARGET_SLICE_TIME
+    };
+    Ok(match reader.read_history_prefix(range, should_stop)? {
+        HistoryPage::Entries(entries) => Ok(entries),
+        HistoryPage::NotReady => Err(Refusal::NotReady),
+        // Any other loss heals, so the bank may ask again.
+        HistoryPage::Unavailable => {
+            match reader.is_page_pruned(range.bank, range.currency, range.first_sequence)? {
+                true => Err(Refusal::Pruned),
+                false => Err(Refusal::NotReady),
             }
-        },
-    )
+        }
+    })
 }
 
 /// Returns the height and the time of the entry's block or, if that is pruned or lost for good, of one that follows it.
@@ -136,8 +125,7 @@ pub fn read_entry_time(
         first_sequence: sequence,
         entry_count: 1,
     };
-    let result =
-        read_entries(reader, &range, 1)?.map(|entries| (entries[0].height, entries[0].time));
+    let result = read_slice(reader, &range)?.map(|entries| (entries[0].height, entries[0].time));
     if result != Err(Refusal::Pruned) {
         return Ok(result);
     }

@@ -17,8 +17,6 @@ pub(crate) struct EntryResolver<'a> {
     request: Option<((Height, u32), SignedRequest)>,
     /// Its transfers, once a second entry has needed one.
     transfers: Vec<Transfer>,
-    /// The further requests that it may read.
-    remaining_request_count: u32,
 }
 
 impl<'a> EntryResolver<'a> {
@@ -29,14 +27,7 @@ impl<'a> EntryResolver<'a> {
             block: None,
             request: None,
             transfers: Vec::new(),
-            remaining_request_count: u32::MAX,
         }
-    }
-
-    /// Has [`Self::resolve_entries`] stop before the first entry that needs a further request.
-    pub fn with_request_limit(mut self, request_count: u32) -> Self {
-        self.remaining_request_count = request_count;
-        self
     }
 
     /// Returns `None` if an entry is missing, or if its block is pruned or damaged.
@@ -45,27 +36,35 @@ impl<'a> EntryResolver<'a> {
         first_sequence: u64,
         stored_entries: impl Iterator<Item = &'e ChunkEntry>,
     ) -> Result<Option<Vec<AccountEntry>>> {
-        let mut entries = Vec::new();
-        for (sequence, stored) in (first_sequence..=u64::MAX).zip(stored_entries) {
-            entries.push(match stored {
-                ChunkEntry::Missing => return Ok(None),
-                ChunkEntry::Whole(entry) => (**entry).clone(),
-                ChunkEntry::Pointer(content, source) => {
-                    let position = (content.height, source.request_index);
-                    if self.request.as_ref().is_none_or(|it| it.0 != position) {
-                        if self.remaining_request_count == 0 {
-                            break;
-                        }
-                        self.remaining_request_count -= 1;
-                    }
-                    match self.build_entry(sequence, *content, *source) {
-                        Err(error) if error.is_damage() => return Ok(None),
-                        result => result?,
-                    }
+        (first_sequence..=u64::MAX)
+            .zip(stored_entries)
+            .map(|(sequence, stored)| self.resolve_entry(sequence, stored))
+            .collect()
+    }
+
+    /// Like [`Self::resolve_entries`], for one entry.
+    pub fn resolve_entry(
+        &mut self,
+        sequence: u64,
+        stored: &ChunkEntry,
+    ) -> Result<Option<AccountEntry>> {
+        match stored {
+            ChunkEntry::Missing => Ok(None),
+            ChunkEntry::Whole(entry) => Ok(Some((**entry).clone())),
+            ChunkEntry::Pointer(content, source) => {
+                match self.build_entry(sequence, *content, *source) {
+                    Err(error) if error.is_damage() => Ok(None),
+                    result => result.map(Some),
                 }
-            });
+            }
         }
-        Ok(Some(entries))
+    }
+
+    /// Returns true if `stored` points at another request than the last one that was read.
+    pub fn needs_log_read(&self, stored: &ChunkEntry) -> bool {
+        let last_position = self.request.as_ref().map(|it| it.0);
+        matches!(stored, ChunkEntry::Pointer(content, source)
+            if last_position != Some((content.height, source.request_index)))
     }
 
     fn build_entry(

@@ -179,19 +179,19 @@ fn a_block_out_of_order_is_refused() {
 fn a_history_prefix_has_all_entries_of_the_requests_that_it_reads() {
     let script = Script::generate(6, 60, 3600);
     let reader = script.open_store(&script.write_disk()).unwrap().reader;
-    let read_entries = |offset: usize, entry_count: usize, max_request_count| {
+    let read_entries = |offset: usize, entry_count: usize, min_entry_count: usize| {
         let range = HistoryRange {
             bank: BankId(2),
             currency: Currency::EUR,
             first_sequence: offset as u64 + 1,
             entry_count: entry_count as u32,
         };
-        match reader.read_history_prefix(&range, max_request_count) {
+        match reader.read_history_prefix(&range, |count| count >= min_entry_count) {
             Ok(HistoryPage::Entries(entries)) => entries,
             result => panic!("{result:?}"),
         }
     };
-    let expected = read_entries(0, 100, u32::MAX);
+    let expected = read_entries(0, 100, usize::MAX);
     assert_eq!(expected.len(), 100);
     let (mut entries, mut slice_count) = (Vec::new(), 0);
     while entries.len() < expected.len() {

@@ -28,6 +28,7 @@ struct DiskState {
     is_full: bool,
     space: Option<DiskSpace>,
     listing_count: usize,
+    read_bytes: usize,
     /// Of files and of the directory.
     sync_count: usize,
     max_open_file_count: usize,
@@ -104,6 +105,10 @@ impl FaultyDisk {
 
     pub fn get_listing_count(&self) -> usize {
         self.state.lock().listing_count
+    }
+
+    pub fn get_read_bytes(&self) -> usize {
+        self.state.lock().read_bytes
     }
 
     pub fn get_sync_count(&self) -> usize {
@@ -203,6 +208,7 @@ impl DiskFile for FaultyFile {
         if is_failing || state.unreadable_sectors.range(sectors).next().is_some() {
             return Err(io::Error::from_raw_os_error(EIO));
         }
+        self.disk.lock().read_bytes += buffer.len();
         self.inner.read_at(offset, buffer)
     }
 

@@ -10,6 +10,7 @@ use dimora_types::*;
 
 use crate::backup::write_backup;
 use crate::damage::prune_store;
+use crate::faulty_disk::FaultyDisk;
 use crate::restore::restore_disk;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, forge_value, list_files};
 
@@ -236,6 +237,73 @@ fn a_backup_of_a_node_that_has_lost_its_newest_segments_verifies() {
         result.is_ok(),
         "a restorable backup does not verify: {result:?}"
     );
+}
+
+/// Returns blocks of rule version 3, each with one request of bank 1 that pays bank 2.
+fn build_bulk_blocks(block_count: u64, transfer_count: u64) -> (TestCluster, Vec<Arc<Block>>) {
+    let (mut cluster, mut blocks) = (TestCluster::new(4, 4), Vec::<Arc<Block>>::new());
+    cluster.rule_version = RuleVersion::V3;
+    for height in 1..=block_count {
+        let time = Timestamp(1_800_000_000_000 + height * 1000);
+        let create_transfer = |index| {
+            let id = TransferId(u128::from(height * transfer_count + index).to_le_bytes());
+            Transfer {
+                reference: "Ж".repeat(70).parse().unwrap(),
+                ..Transfer::new(id, BankId(2), Amount(1), Currency::EUR, time)
+            }
+        };
+        let operation = Operation::Transfers((0..transfer_count).map(create_transfer).collect());
+        let request = cluster.sign_request(Submitter::Bank(BankId(1)), &operation);
+        let block = cluster.build_block(blocks.last().map(Arc::as_ref), time, vec![request]);
+        blocks.push(Arc::new(block));
+    }
+    (cluster, blocks)
+}
+
+/// Commits and executes those of `blocks` that `store` lacks.
+fn append_blocks(store: &mut Store, blocks: &[Arc<Block>]) {
+    for block in &blocks[store.reader.get_last_height() as usize..] {
+        let group = GroupCommit {
+            batches: block.batches.clone(),
+            blocks: vec![block.clone()],
+            ..GroupCommit::default()
+        };
+        store.writer.commit(&group).unwrap();
+        assert!(store.executor.execute_log(block.height()).unwrap());
+    }
+}
+
+/// A node reads a page in such prefixes, and serves other banks between them.
+#[test]
+fn the_prefixes_of_a_page_read_each_request_once() {
+    let ((cluster, blocks), disk) = (build_bulk_blocks(4, 300), FaultyDisk::default());
+    let mut store = Store::open(Arc::new(disk.clone()), &cluster.file, create_options()).unwrap();
+    append_blocks(&mut store, &blocks);
+    let read_prefix = |first_sequence: u64, min_entry_count: usize| {
+        let range = HistoryRange {
+            bank: BankId(2),
+            currency: Currency::EUR,
+            first_sequence,
+            entry_count: 1100 - first_sequence as u32,
+        };
+        match (store.reader).read_history_prefix(&range, |count| count >= min_entry_count) {
+            Ok(HistoryPage::Entries(entries)) => entries,
+            result => panic!("{result:?}"),
+        }
+    };
+    let expected_entries = read_prefix(100, usize::MAX);
+    let initial_bytes = disk.get_read_bytes();
+    let (mut entries, mut prefix_count) = (Vec::new(), 0);
+    while entries.len() < expected_entries.len() {
+        let prefix = read_prefix(100 + entries.len() as u64, 1);
+        assert!(prefix.iter().all(|it| it.height == prefix[0].height));
+        entries.extend(prefix);
+        prefix_count += 1;
+    }
+    let read_bytes = disk.get_read_bytes() - initial_bytes;
+    let log_bytes: usize = blocks.iter().map(|it| encode(&it.batches).len()).sum();
+    assert!(read_bytes < 2 * log_bytes, "{read_bytes} of {log_bytes}");
+    assert_eq!((prefix_count, entries), (4, expected_entries));
 }
 
 /// A statement names its usable start from those bounds.
