@@ -11,6 +11,6 @@ a lookup that meets the error is not ready, and one that does not has read the t
 On the same nodes the problem ended 4 s after the error, and the statement was served. With a lasting error, a node reported it and rebuilt its history from a peer's blocks.
 
 **Cost.** A restart forgets the mark until a read meets the error again. A query's read error counts in `dimora_outdated_disk_events_total`, as the scrub's does.
-A loss that is already recorded stays. So does one that the first start after b6509b0 records if it cannot read the runs, since it cannot exclude a hole then.
+A loss that is already recorded stays. The first start after b6509b0 is in `bug-read-error-at-the-upgrade.md`.
 
 **Tests.** `device_errors::a_start_after_a_read_error_has_passed_reports_no_loss`, `pruned_entries_keep_their_bounds_after_a_read_error` and `a_read_error_in_a_merge_*`.

@@ -93,7 +93,7 @@ impl Reader {
     /// Returns true if an absent entry may be lost instead of pruned. An unreadable one is not absent.
     fn has_lost_history(&self) -> bool {
         let first_height = self.get_first_height();
-        self.state.lock().history.lost_height >= first_height
+        self.state.lock().history.get_max_lost_height() >= first_height
     }
 
     /// Like [`Self::is_history_incomplete`], and true as well while evidence of a pruned block is missing,
@@ -201,7 +201,7 @@ impl Reader {
         let first_height = self.get_first_height();
         let height = match self.record_damage(result)? {
             Some(None) if self.has_lost_history() && self.is_after_upgrade(first_height)? => {
-                Some(self.state.lock().history.lost_height)
+                Some(self.state.lock().history.get_max_lost_height())
             }
             height => height.flatten(),
         };

@@ -272,7 +272,10 @@ impl Maintenance {
 fn set_pruned_marker(reader: &Reader, has_pruned: bool) -> Result<()> {
     if reader.state.lock().has_pruned != has_pruned {
         let directory = &reader.log.directory;
+        let is_history_unchecked = reader.state.lock().history.unchecked_height > 0;
         match has_pruned {
+            // Without the file, the next start checks the history again.
+            true if is_history_unchecked => {}
             true => directory.write_value(PRUNED_MARKER_NAME, &())?,
             false => directory.remove_file(PRUNED_MARKER_NAME)?,
         }

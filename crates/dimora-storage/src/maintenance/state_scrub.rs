@@ -3,6 +3,7 @@
 use super::Maintenance;
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::index::Run;
+use crate::state::write_history_checkpoint;
 
 /// The buckets of one step, which hold about 40 MB of history.
 const STEP_BUCKET_COUNT: u64 = 4096;
@@ -56,6 +57,19 @@ impl Maintenance {
         file.file.get_size().map(Some)
     }
 
+    /// Repeats the start's search for holes once the read error that interrupted it has passed.
+    fn resume_history_check(&self) -> Result<()> {
+        let first_height = self.reader.get_first_height();
+        let has_new_loss = {
+            let history = &mut self.reader.state.lock().history;
+            !history.has_read_error() && history.check_absent_entries(first_height)?
+        };
+        if has_new_loss {
+            write_history_checkpoint(&self.reader.state)?;
+        }
+        Ok(())
+    }
+
     fn scrub_next_history_part(&mut self) -> Result<Option<u64>> {
         let cursor = &mut self.state_cursor;
         let runs = self.reader.state.lock().history.list_runs();
@@ -64,7 +78,7 @@ impl Maintenance {
             .iter()
             .filter(|run| get_number(run) >= cursor.run_number);
         let Some(run) = later_runs.min_by_key(get_number) else {
-            return Ok(None);
+            return self.resume_history_check().map(|()| None);
         };
         let descriptor = run.descriptor;
         if descriptor.number != cursor.run_number || cursor.bucket_index == 0 {

@@ -35,6 +35,9 @@ pub(crate) struct History {
     /// Entries or evidence of blocks up to this height are missing or pruned, which an execution from block 1
     /// would restore. 0 if nothing is.
     pub lost_height: Height,
+    /// The entries up to this height may have a hole that format 2 has left, because a read error has
+    /// interrupted [`Self::check_absent_entries`]. 0 otherwise.
+    pub unchecked_height: Height,
 }
 
 impl History {
@@ -60,6 +63,7 @@ impl History {
             context,
             hash_secret: checkpoint.hash_secret,
             lost_height: checkpoint.lost_height,
+            unchecked_height: 0,
         })
     }
 
@@ -79,6 +83,7 @@ impl History {
         std::mem::swap(&mut self.tails, &mut replacement.tails);
         self.index.run_set.supersede(&mut replacement.index.run_set);
         self.lost_height = replacement.lost_height;
+        self.unchecked_height = 0;
     }
 
     /// Returns the checkpoint without its runs, which the index's flush lists.
@@ -93,8 +98,16 @@ impl History {
         }
     }
 
+    /// The loss covers the unchecked entries too, since no start checks a history that has one.
     pub fn record_loss(&mut self, height: Height) {
-        self.lost_height = self.lost_height.max(height);
+        if height > 0 {
+            self.lost_height = self.get_max_lost_height().max(height);
+        }
+    }
+
+    /// Returns the height up to which an absent entry may be lost.
+    pub fn get_max_lost_height(&self) -> Height {
+        self.lost_height.max(self.unchecked_height)
     }
 
     /// Records the damage that a read has met, and returns true if it is a new read error. That may pass,

@@ -41,9 +41,8 @@ pub(crate) fn write_history_checkpoint(readable: &Mutex<ReadableState>) -> Resul
     let (mut flush, mut checkpoint, run_directory, directory) = {
         let state = &mut *readable.lock();
         state.history.apply_queue();
-        state
-            .history
-            .record_loss(state.pruned_below.saturating_sub(1));
+        let pruned_height = state.pruned_below.saturating_sub(1);
+        state.history.lost_height = state.history.lost_height.max(pruned_height);
         (
             state.history.index.start_flush(state.pruned_below),
             state

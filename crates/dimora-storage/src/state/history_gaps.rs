@@ -8,12 +8,30 @@ use parking_lot::Mutex;
 
 use super::history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
 use super::{History, ReadableState};
-use crate::error::Result;
+use crate::error::{Result, catch_damage};
 use crate::index::Lookup;
 
 impl History {
+    /// Records the loss of any absent entries up to `unchecked_height`, and resets that unless a run has a read
+    /// error. Returns true if the loss reaches the log's `first_height`, and so must be made durable.
+    pub fn check_absent_entries(&mut self, first_height: Height) -> Result<bool> {
+        if self.unchecked_height == 0 {
+            return Ok(false);
+        }
+        let height = match catch_damage(self.bound_absent_entries())? {
+            Err(error) if error.is_unreadable() => {
+                self.record_damage(&error, 0);
+                return Ok(false);
+            }
+            result => result.unwrap_or(Height::MAX),
+        };
+        let unchecked_height = std::mem::take(&mut self.unchecked_height);
+        self.record_loss(height.min(unchecked_height));
+        Ok(self.lost_height >= first_height)
+    }
+
     /// Returns a height that no entry of an absent chunk exceeds, or `Height::MAX` if there is a hole.
-    pub(super) fn bound_absent_entries(&self) -> Result<Height> {
+    fn bound_absent_entries(&self) -> Result<Height> {
         let (mut stored_count, mut first_completed_height, mut absent_height) = (0, Height::MAX, 0);
         for (bank, tails) in (0..).map(BankId).zip(&self.tails) {
             for tail in tails {

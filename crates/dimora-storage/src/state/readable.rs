@@ -17,8 +17,16 @@ use crate::log::SEGMENT_NAMES;
 use crate::maintenance::PRUNED_MARKER_NAME;
 use crate::options::StoreOptions;
 
-/// Marks a loss until the log is open and its end can take this place.
-const UNKNOWN_HEIGHT: Height = Height::MAX;
+/// Set in `lost_height` until the log is open, and the loss can be extended to its end.
+const UNBOUNDED_LOSS_FLAG: Height = 1 << 63;
+
+/// Returns `lost_height` without the flag. An earlier release set all bits, and so recorded no height.
+fn get_known_height(lost_height: Height) -> Height {
+    match lost_height {
+        Height::MAX => 0,
+        _ => lost_height & !UNBOUNDED_LOSS_FLAG,
+    }
+}
 
 pub(crate) struct ReadableState {
     /// Holds the history's checkpoint and the evidence.
@@ -79,8 +87,8 @@ impl ReadableState {
     /// Records the losses that the start has found, given the blocks of the log. Returns true if one
     /// must be made durable, because no later start would find it.
     pub fn bound_loss(&mut self, first_height: Height, last_height: Height) -> Result<bool> {
-        if self.history.lost_height == UNKNOWN_HEIGHT {
-            self.history.lost_height = last_height;
+        if self.history.lost_height & UNBOUNDED_LOSS_FLAG != 0 {
+            self.history.lost_height = get_known_height(self.history.lost_height).max(last_height);
         }
         // Format 2 recorded neither pruning nor the entries that a merge had dropped.
         if self.history.lost_height == 0 && self.history.lacks_chunks() {
@@ -93,9 +101,8 @@ impl ReadableState {
         if self.has_pruned || !(1..first_height).contains(&self.history.lost_height) {
             return Ok(false);
         }
-        let height = tolerate_damage(self.history.bound_absent_entries())?;
-        (self.history).record_loss(height.unwrap_or(Height::MAX).min(last_height));
-        Ok(self.history.lost_height >= first_height)
+        self.history.unchecked_height = last_height;
+        self.history.check_absent_entries(first_height)
     }
 
     /// Keeps whatever is intact or may become readable. The other files get the suffix `.damaged`.
@@ -132,13 +139,16 @@ impl ReadableState {
 
         let (evidence, has_lost_evidence) = EvidenceSet::open(directory)?;
         damage_count += u64::from(evidence.is_incomplete());
+        // The runs and an earlier loss are ahead of a log that has lost its newest blocks.
+        let known_height = (checkpoint.runs.iter().map(|run| run.retain_until))
+            .fold(get_known_height(checkpoint.lost_height), Height::max);
         let (has_damaged_run, read_errors) = check_runs(&run_directory, &mut checkpoint, options)?;
         if has_lost_evidence
             || evidence.count_files() < checkpoint.evidence_count
             || has_damaged_run
         {
             damage_count += 1;
-            checkpoint.lost_height = UNKNOWN_HEIGHT;
+            checkpoint.lost_height = known_height | UNBOUNDED_LOSS_FLAG;
             directory.write_value_with_copy(HISTORY_NAME, &checkpoint)?;
         }
         let mut history = History::open(run_directory, checkpoint, options.uses_threads)?;

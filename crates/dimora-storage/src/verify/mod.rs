@@ -224,6 +224,7 @@ pub fn verify_ledger(
                 history.as_ref(),
                 &evidence_views,
                 completeness,
+                cluster.committee(),
             )?;
         }
         (_, Some(ledger), Some(history)) => check_running_hashes(history, ledger, &log)?,

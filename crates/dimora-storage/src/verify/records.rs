@@ -1,7 +1,8 @@
 //! Checks the account history and the evidence of a directory, which no certificate covers directly.
 
 use dimora_ledger::Ledger;
-use dimora_types::View;
+use dimora_types::{Committee, View};
+use dimora_watchdog::verify_evidence;
 
 use super::VerifyError;
 use super::replay::Replay;
@@ -17,6 +18,7 @@ pub(super) fn compare_records(
     history: Option<&StoredHistory>,
     evidence_views: &[u64],
     completeness: Completeness,
+    committee: &Committee,
 ) -> Result<(), VerifyError> {
     replay.executor.wait_for_background_work()?;
     let derived = &mut *replay.executor.readable_state().lock();
@@ -28,10 +30,18 @@ pub(super) fn compare_records(
         return Err(VerifyError::WrongHistory { bank, currency });
     }
     for view in evidence_views.iter().copied().map(View) {
+        let stored = load_evidence(directory, view, None)?;
         let listed = derived.evidence.list_views(view, 1).pop();
-        let expected =
-            listed.map(|(view, unsaved)| load_evidence(&derived.directory, view, unsaved));
-        if expected.transpose()? != Some(load_evidence(directory, view, None)?) {
+        let is_valid = match listed.filter(|it| it.0 == view) {
+            Some((_, unsaved)) => load_evidence(&derived.directory, view, unsaved)? == stored,
+            // A backup's evidence may be ahead of its log, and a restore drops it.
+            None => {
+                !is_served
+                    && stored.view == view
+                    && verify_evidence(&stored, &committee.with_all_keys()).is_ok()
+            }
+        };
+        if !is_valid {
             return Err(VerifyError::WrongEvidence(view));
         }
     }

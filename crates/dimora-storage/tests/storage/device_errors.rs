@@ -319,6 +319,50 @@ fn a_start_after_a_read_error_has_passed_reports_no_loss() {
     );
 }
 
+/// That start searches the history for holes, which format 2 has not recorded.
+#[test]
+fn a_read_error_in_the_first_start_after_format_2_only_delays_the_search_for_holes() {
+    let script = Script::generate(64, 40, 3600);
+    for (has_hole, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let disk = FaultyDisk::default();
+        let mut store = open_store(&script, &disk).unwrap();
+        script.advance_store(&mut store, 30);
+        crate::damage::prune_store(&store.reader, 1);
+        script.advance_store(&mut store, 36);
+        if has_hole {
+            let mut names = list_files(&disk, ".run");
+            names.retain(|name| name.starts_with("history"));
+            crate::script::flip_bit(&disk, names.last().unwrap(), 70);
+        }
+        script.advance_store(&mut store, 60);
+        drop(store);
+        disk.remove_file("pruned").unwrap();
+        crate::history::forget_lost_height(&disk.inner);
+        let run_scrub_pass = |reader: &Reader| {
+            let retention = Retention::Prune {
+                local_segment_count: 100,
+            };
+            let mut maintenance = Maintenance::new(reader.clone(), retention).unwrap();
+            assert!(finish_scrub_pass(&mut maintenance));
+            reader.is_history_incomplete()
+        };
+
+        let names = start_partial_outage(&disk, "history-");
+        let mut store = open_store(&script, &disk).unwrap();
+        assert!(run_scrub_pass(&store.reader));
+        script.advance_store(&mut store, 64);
+        (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+        if restarts {
+            drop(store);
+            store = open_store(&script, &disk).unwrap();
+        }
+        assert_eq!(run_scrub_pass(&store.reader), has_hole, "{restarts}");
+        drop(store);
+        let reader = open_store(&script, &disk).unwrap().reader;
+        assert_eq!(reader.is_history_incomplete(), has_hole, "{restarts}");
+    }
+}
+
 fn list_entry_bounds(script: &Script, reader: &Reader) -> Vec<Option<Height>> {
     let mut bounds = Vec::new();
     for (&(bank, currency), entries) in &script.model.entries {

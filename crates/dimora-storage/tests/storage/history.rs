@@ -12,7 +12,9 @@ use crate::backup::write_backup;
 use crate::damage::prune_store;
 use crate::faulty_disk::FaultyDisk;
 use crate::restore::restore_disk;
-use crate::script::{Script, ScriptSource, create_options, flip_bit, forge_value, list_files};
+use crate::script::{
+    Script, ScriptSource, create_options, flip_bit, forge_value, list_files, read_file,
+};
 
 fn list_history_runs(disk: &SimulatedDisk) -> Vec<String> {
     let mut names = list_files(disk, ".run");
@@ -21,7 +23,7 @@ fn list_history_runs(disk: &SimulatedDisk) -> Vec<String> {
 }
 
 /// An earlier release did not record it. It is the last field of the history's checkpoint.
-fn forget_lost_height(disk: &SimulatedDisk) {
+pub fn forget_lost_height(disk: &SimulatedDisk) {
     for name in ["history", "history.copy"] {
         forge_value(disk, name, |bytes| {
             *bytes.last_chunk_mut().unwrap() = [0; 8]
@@ -239,6 +241,30 @@ fn a_backup_of_a_node_that_has_lost_its_newest_segments_verifies() {
     );
 }
 
+/// A restore derives the evidence again, so the file only has to be authentic.
+#[test]
+fn a_backup_whose_evidence_is_ahead_of_its_log_verifies() {
+    let (script, disk) = (Script::new(10), SimulatedDisk::default());
+    let name = "evidence-000000000000.dat";
+    let bytes = read_file(&script.write_disk(), name);
+    script.write_certified_blocks(&disk, 2);
+    let file = disk.create_file(name).unwrap();
+    file.write_at(0, &bytes).unwrap();
+    let is_refused = |disk| matches!(script.verify_disk(disk), Err(VerifyError::WrongEvidence(_)));
+    // The node would serve it, and no block records it.
+    assert!(is_refused(&disk));
+    let backup = SimulatedDisk::default();
+    write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
+    let (restored, _) = restore_disk(&script, &backup, true).unwrap();
+    script.verify_disk(&restored).unwrap();
+    script.verify_disk(&backup).unwrap();
+
+    forge_value(&disk, name, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    let forged_backup = SimulatedDisk::default();
+    write_backup(&script, &disk, &forged_backup, BackupScope::Full).unwrap();
+    assert!(is_refused(&forged_backup));
+}
+
 /// Returns blocks of rule version 3, each with one request of bank 1 that pays bank 2.
 fn build_bulk_blocks(block_count: u64, transfer_count: u64) -> (TestCluster, Vec<Arc<Block>>) {
     let (mut cluster, mut blocks) = (TestCluster::new(4, 4), Vec::<Arc<Block>>::new());
@@ -304,6 +330,33 @@ fn the_prefixes_of_a_page_read_each_request_once() {
     let log_bytes: usize = blocks.iter().map(|it| encode(&it.batches).len()).sum();
     assert!(read_bytes < 2 * log_bytes, "{read_bytes} of {log_bytes}");
     assert_eq!((prefix_count, entries), (4, expected_entries));
+}
+
+/// The history ignores the entries that it has counted, so the lost blocks do not bring them back.
+#[test]
+fn a_loss_covers_a_damaged_run_that_is_ahead_of_the_log() {
+    let (cluster, blocks) = build_bulk_blocks(7, 64);
+    for start_count in [1, 2] {
+        let disk = SimulatedDisk::default();
+        let open_store = || Store::open(Arc::new(disk.clone()), &cluster.file, create_options());
+        let mut store = open_store().unwrap();
+        append_blocks(&mut store, &blocks);
+        store.executor.write_checkpoint().unwrap();
+        drop(store);
+        let segment_names = list_files(&disk, ".log").into_iter().skip(3);
+        for name in segment_names.chain(list_history_runs(&disk)) {
+            disk.remove_file(&name).unwrap();
+        }
+        for name in ["checkpoint", "checkpoint.copy"] {
+            disk.remove_file(name).unwrap();
+        }
+        (1..start_count).for_each(|_| drop(open_store().unwrap()));
+        let mut store = open_store().unwrap();
+        assert!(store.reader.get_last_height() < 7);
+        append_blocks(&mut store, &blocks);
+        let bound = (store.reader).bound_lost_entry(BankId(2), Currency::EUR, 7 * 64);
+        assert_eq!(bound.unwrap(), Some(7), "the bound precedes the entry");
+    }
 }
 
 /// A statement names its usable start from those bounds.
