@@ -155,6 +155,11 @@ impl Agents {
         self.payees.len()
     }
 
+    /// The position of each payee's first use.
+    pub fn payee_positions(&self) -> &BTreeMap<Label, u64> {
+        &self.payees
+    }
+
     pub fn check_count(&self) -> usize {
         self.checks.len()
     }

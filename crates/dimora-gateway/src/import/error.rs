@@ -86,6 +86,11 @@ pub enum Problem {
         payee: Label,
         others: Vec<(Location, Label)>,
     },
+    #[error(
+        "payee: {:?} may be {:?}, another bank, after a spreadsheet dropped its zeros; write the \
+         payee's name or BIC", payee.as_str(), other.as_str()
+    )]
+    AmbiguousPayee { payee: Label, other: Label },
     #[error("{field}: {alias:?} does not identify the {role}, which is {expected}")]
     OtherAgent {
         field: String,

@@ -14,6 +14,7 @@ mod instruction;
 mod number;
 mod options;
 mod pacs;
+mod payee_variants;
 mod payment_file;
 mod submission;
 mod text_id;

@@ -18,7 +18,8 @@ use super::error::{ImportError, Problem};
 use super::id_variants::find_paid_variant;
 use super::instruction::Instruction;
 use super::options::ImportOptions;
-use super::payment_file::PaymentFile;
+use super::payee_variants::find_ambiguous_payee;
+use super::payment_file::{FileFormat, PaymentFile};
 use crate::account::read_suspension;
 use crate::banks::BankResolver;
 use crate::redating::{AmendableTransfer, MAX_RETAINED_LEAD, send_transfers_with_redating};
@@ -79,7 +80,15 @@ impl Submission {
             return Err(Problem::CoarseDate.at(format.get_location(position)).into());
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
-        let read_error = match find_paid_variant(banks.client(), &file.samples, &payees).await {
+        let (client, positions) = (banks.client(), file.agents.payee_positions());
+        let mut lookup_result = match format {
+            FileFormat::Csv => find_ambiguous_payee(client, positions, &payees).await,
+            FileFormat::Iso20022 => Ok(None),
+        };
+        if matches!(lookup_result, Ok(None)) {
+            lookup_result = find_paid_variant(client, &file.samples, &payees).await;
+        }
+        let read_error = match lookup_result {
             Ok(Some((position, problem))) => {
                 return Err(problem.at(format.get_location(position)).into());
             }

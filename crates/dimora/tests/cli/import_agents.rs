@@ -1,6 +1,6 @@
 //! The identifiers in a payment file must agree on its payer and its payees.
 
-use crate::admin::execute_with_consent;
+use crate::admin::{execute_command, execute_with_consent};
 use crate::fixture::{Fixture, Run};
 use crate::gateway_fixture::{Gateway, read_body};
 
@@ -237,4 +237,30 @@ fn second_payee_in_an_ignored_column_pays_nothing_if_another_row_is_short() {
     import([joined_row, "C,bank-2,1.00,,,"]).expect_code(0);
     import(["D,bank-2,1.00,Rent,North,4711", "E,bank-2,1.00"]).expect_code(0);
     assert_eq!(fixture.get_balance(2), "1000004.00");
+}
+
+#[test]
+fn payee_that_may_be_another_member_id_without_its_zeros_pays_nothing() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |id: &str, payee: &str| {
+        let rows = format!("id,payee,amount,currency\n{id},{payee},1.00,EUR\n");
+        fixture.write_file("rows.csv", &rows);
+        fixture.run_as_bank(1, "transfer import rows.csv --timeout 60s")
+    };
+    import("A", "2").expect_code(0);
+    for (number, member_id) in [(4, "077"), (5, "002")] {
+        let key = format!("banks/bank-{number}.key");
+        fixture
+            .run(&format!("keygen --output {key}"))
+            .expect_code(0);
+        let options =
+            format!("--name bank-{number} --member-id {member_id} --public-key {key}.pub");
+        execute_command(&fixture, &format!("register-bank {options}")).expect_code(0);
+    }
+    import("B", "2").expect_error(2, "row 2: payee: \"2\" may be \"002\"");
+    for (id, payee) in [("B", "002"), ("C", "bank-2"), ("D", "3")] {
+        import(id, payee).expect_code(0);
+    }
+    let balances = [2, 5].map(|bank| fixture.get_balance(bank));
+    assert_eq!(balances, ["1000002.00", "1.00"]);
 }
