@@ -6,6 +6,7 @@
 //! is true, so the context then refuses all nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_transport::{Endpoint, UpdateSource};
 use dimora_types::{ClusterFile, ClusterUpdate, NodeId};
@@ -16,6 +17,17 @@ use tokio::time::timeout;
 
 use crate::session::Session;
 
+/// That of the default connect timeout. A caller that wants a quick answer must not get a false one.
+const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Limits a node that sends its list slowly on purpose. A correct one needs about 7 round trips.
+const MAX_STEP_COUNT: u32 = 16;
+
+/// Each round trip has the timeout of a retry, since the comparison is made only once.
+fn get_step_timeout(session: &Session) -> Duration {
+    MIN_STEP_TIMEOUT.max(session.connect_timeout.saturating_mul(2))
+}
+
 /// Completes once the updates that the context has adopted are compared. One correct node suffices.
 pub(crate) async fn compare_updates(session: &Arc<Session>) {
     let context = &session.context;
@@ -24,7 +36,9 @@ pub(crate) async fn compare_updates(session: &Arc<Session>) {
     }
     let ask_nodes = async || {
         let committee = context.initial_cluster.committee();
-        let ask_node = |node| timeout(session.timeout, compare_with_node(session, node));
+        // A comparison that times out accepts the updates, so a short request timeout must not end it.
+        let node_timeout = (session.timeout).max(get_step_timeout(session) * MAX_STEP_COUNT);
+        let ask_node = |node| timeout(node_timeout, compare_with_node(session, node));
         let results: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
         let answers = results.filter(|result| std::future::ready(*result == Ok(Some(()))));
         answers.take(committee.quorum()).count().await;
@@ -33,9 +47,8 @@ pub(crate) async fn compare_updates(session: &Arc<Session>) {
     context.comparison.get_or_init(ask_nodes).await;
 }
 
-/// Each round trip has the timeout of a retry, since the comparison is made only once.
 async fn connect_to_source(session: &Session, endpoints: &[Endpoint]) -> Option<UpdateSource> {
-    let (progress, step_timeout) = (Notify::new(), session.connect_timeout.saturating_mul(2));
+    let (progress, step_timeout) = (Notify::new(), get_step_timeout(session));
     let connection =
         UpdateSource::connect_with_progress(&session.dialer, endpoints, || progress.notify_one());
     let wait_for_stall =
@@ -52,8 +65,10 @@ async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
     let mut source = connect_to_source(session, &Endpoint::list_for_node(initial, node)).await?;
     let mut sequence = initial.chain().last_sequence();
     let (mut updates, mut verified) = (Vec::new(), ClusterFile::clone(initial));
+    let page_timeout = session.timeout.max(get_step_timeout(session));
     loop {
-        let page = source.fetch_page(sequence, false).await.ok()?;
+        let result = timeout(page_timeout, source.fetch_page(sequence, false)).await;
+        let page = result.ok()?.ok()?;
         if page.is_empty() {
             break;
         }

@@ -359,6 +359,31 @@ async fn former_keys_cannot_fork_a_file_whose_correct_nodes_are_distant() {
     assert_eq!(client.cluster().chain().last_sequence(), 0);
 }
 
+/// A handshake with a correct node takes 1.5 s, and each of its round trips exceeds two connect timeouts.
+#[tokio::test]
+async fn short_request_timeout_does_not_end_the_comparison() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::ForkedUpdate(100));
+    let round_trip = Duration::from_millis(500);
+    let config = ClientConfig {
+        connector: Arc::new(NearFirstNodeConnector(DistantConnector { round_trip })),
+        connect_timeout: Duration::from_millis(200),
+        timeout: Duration::from_secs(1),
+        ..ClientConfig::default()
+    };
+    let stored_count = Arc::new(AtomicU64::new(0));
+    let counter = stored_count.clone();
+    let context = ClusterContext::with_update_callback(mock.cluster.file.clone(), move |file| {
+        let is_forked = file.chain().last_sequence() == 100;
+        counter.fetch_add(is_forked.into(), Ordering::Relaxed);
+    });
+    let client = Client::new_observer(context, config);
+    let ask_first_node = || client.get_status(NodeId(0));
+    let _ = client.repeat_until_nodes_are_stable(ask_first_node).await;
+    assert_eq!(stored_count.load(Ordering::Relaxed), 0);
+}
+
 /// The updates take 6 s, and a node may be silent for 3.5 s.
 #[tokio::test]
 async fn node_that_is_sending_updates_is_not_silent() {
