@@ -15,5 +15,5 @@
 - **Sibling:** The comparison that detects a fork allowed 4 s for one or two whole handshakes. From a round trip of 1.4 s, or of 0.8 s to a node with a new key, it was skipped, and the client followed a fork although it reached correct nodes.
 - **Fix:** In both, each round trip has 4 s, and so has each page of the fetch. That progress proves no key, so the server does not count as a working holder.
 - **Result:** With real packet delay the transfer settles after 27 s at 1.5 s, and after 33 s at 1.8 s. With two of four nodes down, `no_quorum` comes after 3.4 s, as before (one run each).
-- **Cost:** A server with an unexplained key can prolong an attempt by 4 s per round trip, and per page that has a missing update. A distant client's first outcome waits for the comparison, which its timeout still limits.
+- **Cost:** A server with an unexplained key can prolong an attempt by 4 s per round trip, and per page that has a missing update. A distant client's first outcome waits for the comparison. See `bug-fork-comparison-ends-early.md` for its limits.
 - **Tests:** `updates::each_round_trip_of_a_fetch_of_new_keys_has_its_own_timeout` and `former_keys_cannot_fork_a_file_whose_correct_nodes_are_distant` in `dimora-client`.

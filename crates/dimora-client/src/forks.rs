@@ -8,24 +8,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_transport::{Endpoint, UpdateSource};
+use dimora_transport::{Endpoint, TransportError, UpdateSource};
 use dimora_types::{ClusterFile, ClusterUpdate, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::session::Session;
 
-/// That of the default connect timeout. A caller that wants a quick answer must not get a false one.
+/// The lower limits on a round trip of a handshake, and on a node's whole list. A timeout skips the
+/// node, so the short ones of a command such as `dimora status` must not apply.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(4);
+const MIN_LIST_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Limits a node that sends its list slowly on purpose. A correct one needs about 7 round trips.
-const MAX_STEP_COUNT: u32 = 16;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Each round trip has the timeout of a retry, since the comparison is made only once.
-fn get_step_timeout(session: &Session) -> Duration {
-    MIN_STEP_TIMEOUT.max(session.connect_timeout.saturating_mul(2))
+/// Why a node's list was not compared.
+enum ListError {
+    /// The node is unreachable or its list is invalid.
+    Unavailable,
+    /// The node has completed the handshake, but a refusal, a timeout or a close has ended its list.
+    Interrupted,
 }
 
 /// Completes once the updates that the context has adopted are compared. One correct node suffices.
@@ -35,20 +39,42 @@ pub(crate) async fn compare_updates(session: &Arc<Session>) {
         return;
     }
     let ask_nodes = async || {
-        let committee = context.initial_cluster.committee();
-        // A comparison that times out accepts the updates, so a short request timeout must not end it.
-        let node_timeout = (session.timeout).max(get_step_timeout(session) * MAX_STEP_COUNT);
-        let ask_node = |node| timeout(node_timeout, compare_with_node(session, node));
-        let results: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
-        let answers = results.filter(|result| std::future::ready(*result == Ok(Some(()))));
-        answers.take(committee.quorum()).count().await;
+        let mut list_timeout = session.timeout.max(MIN_LIST_TIMEOUT);
+        while !compare_with_nodes(session, list_timeout).await {
+            list_timeout = list_timeout.saturating_add(MIN_LIST_TIMEOUT);
+            sleep(RETRY_DELAY).await;
+        }
         context.finish_comparison();
     };
     context.comparison.get_or_init(ask_nodes).await;
 }
 
+/// Returns false if a correct node's list was interrupted, and all compared lists may be hostile.
+/// That takes f+1 interruptions, which hostile nodes alone cannot cause.
+async fn compare_with_nodes(session: &Session, list_timeout: Duration) -> bool {
+    let committee = session.context.initial_cluster.committee();
+    let ask_node = |node| compare_with_node(session, node, list_timeout);
+    let mut results: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
+    let (mut compared_count, mut interrupted_count) = (0, 0);
+    while compared_count < committee.quorum()
+        && let Some(result) = results.next().await
+    {
+        match result {
+            Ok(()) => compared_count += 1,
+            Err(ListError::Interrupted) => interrupted_count += 1,
+            Err(ListError::Unavailable) => {}
+        }
+        if session.context.check_fork().is_err() {
+            return true;
+        }
+    }
+    compared_count >= committee.weak_quorum() || interrupted_count < committee.weak_quorum()
+}
+
+/// Each round trip has the timeout of a retry, since the comparison is made only once.
 async fn connect_to_source(session: &Session, endpoints: &[Endpoint]) -> Option<UpdateSource> {
-    let (progress, step_timeout) = (Notify::new(), get_step_timeout(session));
+    let step_timeout = MIN_STEP_TIMEOUT.max(session.connect_timeout.saturating_mul(2));
+    let progress = Notify::new();
     let connection =
         UpdateSource::connect_with_progress(&session.dialer, endpoints, || progress.notify_one());
     let wait_for_stall =
@@ -59,22 +85,41 @@ async fn connect_to_source(session: &Session, endpoints: &[Endpoint]) -> Option<
     }
 }
 
-/// Returns `None` if the node does not send a whole list.
-async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
+async fn compare_with_node(
+    session: &Session,
+    node: NodeId,
+    list_timeout: Duration,
+) -> Result<(), ListError> {
+    let endpoints = Endpoint::list_for_node(&session.context.initial_cluster, node);
+    let source = (connect_to_source(session, &endpoints).await).ok_or(ListError::Unavailable)?;
+    let result = timeout(list_timeout, compare_list(session, node, source)).await;
+    result.unwrap_or(Err(ListError::Interrupted))
+}
+
+async fn compare_list(
+    session: &Session,
+    node: NodeId,
+    mut source: UpdateSource,
+) -> Result<(), ListError> {
     let (context, initial) = (&session.context, &session.context.initial_cluster);
-    let mut source = connect_to_source(session, &Endpoint::list_for_node(initial, node)).await?;
     let mut sequence = initial.chain().last_sequence();
     let (mut updates, mut verified) = (Vec::new(), ClusterFile::clone(initial));
-    let page_timeout = session.timeout.max(get_step_timeout(session));
     loop {
-        let result = timeout(page_timeout, source.fetch_page(sequence, false)).await;
-        let page = result.ok()?.ok()?;
+        let page = match source.try_fetch_page(sequence, false).await {
+            Ok(Some(page)) => page,
+            Ok(None) | Err(TransportError::Io(_) | TransportError::Closed) => {
+                return Err(ListError::Interrupted);
+            }
+            Err(_) => return Err(ListError::Unavailable),
+        };
         if page.is_empty() {
             break;
         }
         // An update with an earlier number would be compared, but never verified.
         for update in &page {
-            sequence = Some(update.command.sequence).filter(|next| *next > sequence)?;
+            sequence = Some(update.command.sequence)
+                .filter(|next| *next > sequence)
+                .ok_or(ListError::Unavailable)?;
         }
         updates.extend(page);
         let is_adopted = context.adopt_updates(&updates).is_ok();
@@ -83,11 +128,12 @@ async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
             starts_with_changes(&current.updates()[initial.updates().len()..], &updates);
         // A list that agrees costs no further signature check.
         if !(is_adopted && is_contained) {
-            verified = (verified.extend(verified.skip_known_updates(&updates))).ok()?;
+            verified = (verified.extend(verified.skip_known_updates(&updates)))
+                .or(Err(ListError::Unavailable))?;
         }
         if !is_contained {
             context.record_fork(node);
-            return Some(());
+            return Ok(());
         }
     }
     // A receipt names only the previous command, so true updates can follow a false one that changes a
@@ -97,13 +143,14 @@ async fn compare_with_node(session: &Session, node: NodeId) -> Option<()> {
     let get_digest = |update: &ClusterUpdate| update.command.compute_digest();
     let own_digests = own_updates.iter().take(updates.len()).map(get_digest);
     if !own_digests.eq(updates.iter().map(get_digest)) {
-        verified = (verified.extend(verified.skip_known_updates(&updates))).ok()?;
+        verified = (verified.extend(verified.skip_known_updates(&updates)))
+            .or(Err(ListError::Unavailable))?;
         let completed = verified.extend(verified.skip_known_updates(own_updates));
         if completed.is_ok_and(|it| it.directory() != current.directory()) {
             context.record_fork(node);
         }
     }
-    Some(())
+    Ok(())
 }
 
 /// Returns true if `updates` start with the permanent changes of `prefix`. Two true lists can differ in

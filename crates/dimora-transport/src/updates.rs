@@ -41,13 +41,25 @@ impl UpdateSource {
         after_sequence: u64,
         includes_pending: bool,
     ) -> Result<Vec<ClusterUpdate>, TransportError> {
+        let page = self
+            .try_fetch_page(after_sequence, includes_pending)
+            .await?;
+        Ok(page.unwrap_or_default())
+    }
+
+    /// Like [`Self::fetch_page`], but returns `None` if the server refuses.
+    pub async fn try_fetch_page(
+        &mut self,
+        after_sequence: u64,
+        includes_pending: bool,
+    ) -> Result<Option<Vec<ClusterUpdate>>, TransportError> {
         let query = NodeQuery::Updates {
             after_sequence,
             includes_pending,
         };
         Ok(match self.send_query(query).await? {
-            Some(Answer::Updates(updates)) => updates,
-            _ => Vec::new(),
+            Some(Answer::Updates(updates)) => Some(updates),
+            _ => None,
         })
     }
 

@@ -40,6 +40,10 @@ pub enum Lie {
     PrefixedUpdates,
     /// No lie, but a connection gets one update per second, and no answer before the last.
     SlowUpdates,
+    /// No lie, but this many queries for updates close their connection.
+    InterruptedUpdates(u32),
+    /// No lie, but the next query for updates is refused.
+    RefusedUpdates,
     /// No lie, but every connection is closed.
     Unreachable,
     /// `NotReady` for every history query.
@@ -254,6 +258,20 @@ impl MockCluster {
         is_ignored
     }
 
+    fn refuse_updates(&self, node: NodeId) -> bool {
+        let lie = &mut self.state.lock().unwrap().lies[node.index()];
+        lie.take_if(|it| *it == Lie::RefusedUpdates).is_some()
+    }
+
+    fn interrupt_updates(&self, node: NodeId) -> bool {
+        let lie = &mut self.state.lock().unwrap().lies[node.index()];
+        let Some(Lie::InterruptedUpdates(remaining_count @ 1..)) = lie else {
+            return false;
+        };
+        *remaining_count -= 1;
+        true
+    }
+
     /// Returns a client whose entry node is node 0.
     pub fn create_client(&self, bank: u32) -> Client {
         self.create_client_with(bank, ClientConfig::default())
@@ -340,6 +358,17 @@ impl MockCluster {
                 } => NodeMessage::Answer {
                     id,
                     result: self.sign_reply(node, height),
+                },
+                ClientMessage::Query {
+                    query: NodeQuery::Updates { .. },
+                    ..
+                } if self.interrupt_updates(node) => return Ok(()),
+                ClientMessage::Query {
+                    id,
+                    query: NodeQuery::Updates { .. },
+                } if self.refuse_updates(node) => NodeMessage::Answer {
+                    id,
+                    result: Err(Refusal::NotReady),
                 },
                 ClientMessage::Query {
                     id,

@@ -359,29 +359,57 @@ async fn former_keys_cannot_fork_a_file_whose_correct_nodes_are_distant() {
     assert_eq!(client.cluster().chain().last_sequence(), 0);
 }
 
-/// A handshake with a correct node takes 1.5 s, and each of its round trips exceeds two connect timeouts.
+/// `dimora status` sets both timeouts. Neither a handshake nor one step of it fits in them.
 #[tokio::test]
-async fn short_request_timeout_does_not_end_the_comparison() {
+async fn short_timeouts_do_not_end_the_comparison() {
     let mock = MockCluster::start().await;
     revoke_key(&mock, NodeId(1), 0);
     mock.set_lie(0, Lie::ForkedUpdate(100));
-    let round_trip = Duration::from_millis(500);
+    let round_trip = Duration::from_millis(700);
     let config = ClientConfig {
         connector: Arc::new(NearFirstNodeConnector(DistantConnector { round_trip })),
-        connect_timeout: Duration::from_millis(200),
-        timeout: Duration::from_secs(1),
+        connect_timeout: Duration::from_millis(300),
+        timeout: Duration::from_millis(300),
         ..ClientConfig::default()
     };
-    let stored_count = Arc::new(AtomicU64::new(0));
-    let counter = stored_count.clone();
-    let context = ClusterContext::with_update_callback(mock.cluster.file.clone(), move |file| {
-        let is_forked = file.chain().last_sequence() == 100;
-        counter.fetch_add(is_forked.into(), Ordering::Relaxed);
-    });
-    let client = Client::new_observer(context, config);
-    let ask_first_node = || client.get_status(NodeId(0));
-    let _ = client.repeat_until_nodes_are_stable(ask_first_node).await;
-    assert_eq!(stored_count.load(Ordering::Relaxed), 0);
+    let client = mock.create_client_with(1, config);
+    // A busy host may need several attempts to get the fork from node 0.
+    while client.cluster().chain().last_sequence() == 0 {
+        let result = client.get_status(NodeId(0)).await;
+        if result.is_err_and(|it| it.to_string().contains("two valid continuations")) {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let _ = client.update_cluster().await;
+    let sequence = client.cluster().chain().last_sequence();
+    assert_ne!(sequence, 100, "the client has followed the fork");
+}
+
+#[tokio::test]
+async fn comparison_is_repeated_if_the_lists_of_the_correct_nodes_are_interrupted() {
+    for lie in [Lie::InterruptedUpdates(1), Lie::RefusedUpdates] {
+        let mock = MockCluster::start().await;
+        revoke_key(&mock, NodeId(1), 0);
+        mock.set_lie(0, Lie::ForkedUpdate(100));
+        (1..4).for_each(|index| mock.set_lie(index, lie));
+        let (client, stored_sequence) = create_storing_client(&mock);
+        let _ = client.get_status(NodeId(0)).await;
+        let result = client.update_cluster().await;
+        result.expect_err("the client has followed the fork");
+        assert_eq!(stored_sequence.load(Ordering::SeqCst), 0);
+    }
+}
+
+#[tokio::test]
+async fn hostile_node_that_never_ends_its_list_does_not_block_the_comparison() {
+    let mock = MockCluster::start().await;
+    mock.add_update(AdminAction::SuspendBank { bank: BankId(3) });
+    mock.set_lie(1, Lie::InterruptedUpdates(u32::MAX));
+    (2..4).for_each(|index| mock.set_lie(index, Lie::Unreachable));
+    let (client, stored_sequence) = create_storing_client(&mock);
+    client.update_cluster().await.unwrap();
+    assert_eq!(stored_sequence.load(Ordering::SeqCst), 1);
 }
 
 /// The updates take 6 s, and a node may be silent for 3.5 s.
