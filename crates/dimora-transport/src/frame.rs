@@ -129,6 +129,14 @@ impl FrameReader {
 
     /// Returns the next frame's payload. Cancellation loses no data.
     pub async fn read_frame(&mut self) -> Result<&[u8], TransportError> {
+        self.read_frame_with_progress(|| {}).await
+    }
+
+    /// Like [`Self::read_frame`], and calls `report_progress` whenever bytes have arrived.
+    pub async fn read_frame_with_progress(
+        &mut self,
+        report_progress: impl Fn(),
+    ) -> Result<&[u8], TransportError> {
         loop {
             if let Some(frame_bytes) = self.find_buffered_frame()? {
                 let start = self.consumed_bytes + LENGTH_BYTES;
@@ -136,6 +144,7 @@ impl FrameReader {
                 return Ok(&self.buffer[start..self.consumed_bytes]);
             }
             self.fill_buffer().await?;
+            report_progress();
         }
     }
 

@@ -190,7 +190,7 @@ impl InboundLink {
                 self.cpu_limit.record_hit();
                 sleep(debt).await;
             }
-            let frame = reader.read_frame().await?;
+            let frame = reader.read_frame_with_progress(|| silence.reset()).await?;
             silence.reset();
             self.context
                 .metrics

@@ -59,7 +59,7 @@ async fn node_connects_to_a_peer_with_a_round_trip_of_over_a_second() {
 }
 
 /// Delays the bytes of each direction by half of the round trip in its second field.
-struct DistantConnector(Arc<dyn Connector>, Duration);
+pub struct DistantConnector(pub Arc<dyn Connector>, pub Duration);
 
 const ROUND_TRIP: Duration = Duration::from_secs(4);
 
@@ -128,6 +128,48 @@ async fn inbound_link_outlasts_a_silence_of_under_two_round_trips() {
     let message = PeerMessage::EndOfAnswer(FetchId::default());
     link.writer.write_message(&message).await.unwrap();
     wait_until("node 0 has received the message", async || {
+        read_metric(&cluster, 0, "dimora_peer_received_bytes_total").await > 0.0
+    })
+    .await;
+}
+
+/// Forwards 2 kB per 250 ms to the node.
+struct NarrowConnector(Arc<dyn Connector>);
+
+impl Connector for NarrowConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        Box::pin(async move {
+            let (reader, mut writer) = tokio::io::split(self.0.connect(endpoint, channel).await?);
+            let (stream, relay) = tokio::io::duplex(1 << 16);
+            let (mut relay_reader, relay_writer) = tokio::io::split(relay);
+            tokio::spawn(copy_with_delay(reader, relay_writer, Duration::ZERO));
+            tokio::spawn(async move {
+                let mut buffer = [0; 2000];
+                while let Ok(byte_count @ 1..) = relay_reader.read(&mut buffer).await
+                    && writer.write_all(&buffer[..byte_count]).await.is_ok()
+                {
+                    tokio::time::sleep(Duration::from_millis(250)).await;
+                }
+            });
+            Ok(Box::new(stream) as _)
+        })
+    }
+}
+
+/// The frame takes 12.5 s, and each of its TLS records 2 s. The node counts it before decoding it.
+#[tokio::test]
+async fn inbound_link_is_not_silent_while_a_frame_arrives() {
+    let mut cluster = Cluster::create();
+    cluster.start_node(0);
+    let connector = Arc::new(NarrowConnector(cluster.get_connector()));
+    let key = Arc::new(get_node_key(1));
+    let dialer = Dialer::new(*cluster.spec.file.cluster_id(), key, connector);
+    let endpoints = Endpoint::list_for_node(&cluster.spec.file, NodeId(0));
+    let link = dialer.connect(&endpoints[0], Channel::Bulk, 0);
+    let mut link = link.await.unwrap();
+    link.writer.queue_frame(&vec![0; 100_000]);
+    link.writer.flush().await.unwrap();
+    wait_until("node 0 has received the frame", async || {
         read_metric(&cluster, 0, "dimora_peer_received_bytes_total").await > 0.0
     })
     .await;
