@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
 
 use super::STOP_POLL_INTERVAL;
+use crate::peers::compute_silence_timeout;
 
 /// The largest block of 13 lanes fits. Later messages of the same request are dropped.
 const MAX_RESPONSE_BYTES: usize = 192 << 20;
@@ -51,6 +52,8 @@ type FetchedProposal = (Arc<SignedProposal>, Option<Arc<BlockCertificate>>);
 pub struct RepairInbox {
     response: Mutex<Option<Response>>,
     has_changed: Condvar,
+    /// From each peer's last handshake. A response has at least two of them.
+    round_trips: Mutex<HashMap<NodeId, Duration>>,
 }
 
 struct Response {
@@ -63,6 +66,14 @@ struct Response {
 }
 
 impl RepairInbox {
+    pub fn set_round_trip(&self, peer: NodeId, round_trip: Duration) {
+        self.round_trips.lock().insert(peer, round_trip);
+    }
+
+    fn get_round_trip(&self, peer: NodeId) -> Duration {
+        (self.round_trips.lock().get(&peer).copied()).unwrap_or_default()
+    }
+
     pub fn offer_message(&self, peer: NodeId, message: &PeerMessage, size_bytes: usize) {
         if !message.is_bulk() {
             return;
@@ -209,7 +220,9 @@ impl<'a> PeerSource<'a> {
             if response.size_bytes >= MAX_RESPONSE_BYTES {
                 break;
             }
-            if response.requested_at.elapsed() > timeout * self.plan.timeout_factor {
+            let round_trip = self.inbox.get_round_trip(response.peer);
+            let timeout = compute_silence_timeout(timeout * self.plan.timeout_factor, round_trip);
+            if response.requested_at.elapsed() > timeout {
                 self.has_timed_out |= !response.proposals.is_empty();
                 break;
             }

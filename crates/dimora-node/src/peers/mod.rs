@@ -15,6 +15,7 @@ use dimora_transport::Channel;
 
 pub use block_server::BlockServer;
 pub use inbound::{Delivery, InboundLinks};
+pub use keep_alive::compute_silence_timeout;
 pub use outbound::OutboundLinks;
 
 fn get_channel_name(channel: Channel) -> &'static str {

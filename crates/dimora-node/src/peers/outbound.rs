@@ -173,6 +173,7 @@ impl OutboundLink {
         let is_changed = |spec: &NodeSpec| spec.public_key != endpoint.key;
         let silence = SilenceTimer::default();
         let silence_timeout = compute_silence_timeout(SILENCE_TIMEOUT, connection.round_trip);
+        (self.context.repair_inbox).set_round_trip(self.peer, connection.round_trip);
         tokio::select! {
             result = self.write_frames(connection.writer) => result,
             result = read_keep_alives(connection.reader, &silence) => result,

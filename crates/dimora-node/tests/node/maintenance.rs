@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_client::ClientError;
 use dimora_node::{Hooks, NodeConfig};
@@ -11,6 +12,7 @@ use dimora_types::{Currency, Problem, Refusal};
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, TEST_TIMEOUT, wait_until};
 use crate::monitoring::read_metric;
+use crate::peer_links::DistantConnector;
 use crate::settlement::settle_transfer;
 
 const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
@@ -46,6 +48,21 @@ async fn damaged_segment_is_repaired_from_a_peer() {
     let path = cluster.build_config(1).data_directory;
     std::fs::write(path.join(FIRST_SEGMENT_NAME), [0; 100]).unwrap();
     cluster.start_node_with(1, shrink_storage);
+    wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
+}
+
+/// Each fetch takes 2.1 s to reach a peer.
+#[tokio::test]
+async fn damaged_segment_is_repaired_from_a_distant_peer() {
+    let mut cluster = start_with_history().await;
+    cluster.stop_node(1);
+    let path = cluster.build_config(1).data_directory;
+    std::fs::write(path.join(FIRST_SEGMENT_NAME), [0; 100]).unwrap();
+    cluster.start_node_with(1, |config, hooks| {
+        shrink_storage(config, hooks);
+        let round_trip = Duration::from_millis(4200);
+        hooks.connector = Arc::new(DistantConnector(hooks.connector.clone(), round_trip));
+    });
     wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
 }
 
