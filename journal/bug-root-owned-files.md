@@ -20,3 +20,7 @@ The tests are `private_directory_gets_the_owner_of_its_parent` and `owner_of_a_d
 **A foreign group**, found by a model that tested the operator's tools. `cluster update` still failed on a file of root whose group the user is not in, since only root's group was given up. Any group is now
 given up if every user can read the file. The user's own group then gets no permission that others lack, so the former group loses its write permission. A file that only its group reads is still refused, and the
 error names the group. The test is `foreign_group_is_given_up_only_if_every_user_reads_the_file`, which differs only as root.
+
+**An ACL, and group 0**, found by a model that tested these fixes. `cluster update` exited with 0 and locked out a reader in two cases: it dropped the file's POSIX ACL, and it gave up group 0 of a file with mode 0640, although
+that group's members need not be root. It now copies the ACL, and treats group 0 like any other. A group without read permission is given up. The cost is that an owner outside group 0 must first change such a file's group or mode.
+The tests are `replacement_keeps_the_access_acl` and `group_0_is_not_given_up_while_only_it_reads_the_file`, which differs only as root.

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, ensure};
 use dimora_storage::FileDisk;
 use dimora_types::{ClusterFile, SecretKey};
+use rustix::fs::{XattrFlags, fsetxattr, getxattr};
 use tempfile::NamedTempFile;
 
 use crate::output::print_diagnostic;
@@ -16,6 +17,10 @@ use crate::output::print_diagnostic;
 const MAX_TEXT_FILE_BYTES: u64 = 128 << 20;
 /// Holds a receipt for one transfer, or the first transfer of a report.
 const OUTPUT_PREFIX_BYTES: u64 = 64 << 10;
+
+/// The extended attribute that holds a POSIX ACL, and the kernel's limit on its size.
+const ACCESS_ACL_NAME: &str = "system.posix_acl_access";
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 
 /// Reads a UTF-8 file. `kind` names it in errors, such as "cluster file".
 pub fn read_text_file(path: &Path, kind: &str) -> Result<String> {
@@ -150,13 +155,13 @@ impl OutputFile {
         })
     }
 
-    /// Creates a file with the owner, the group and the mode of the one at `path`, which it replaces.
+    /// Creates a file with the owner, the group, the mode and the ACL of the one at `path`, which it replaces.
     pub fn create_replacement(path: &Path) -> Result<Self> {
         let context = || format!("cannot replace {}", path.display());
         let metadata = fs::metadata(path).with_context(context)?;
         let output = Self::create_with_mode(path, 0o600)?;
         let file = output.temporary.as_file();
-        copy_ownership_and_mode(&metadata, file).with_context(context)?;
+        copy_ownership_and_mode(&metadata, read_access_acl(path), file).with_context(context)?;
         Ok(output)
     }
 
@@ -202,7 +207,7 @@ impl OutputFile {
 }
 
 /// Gives up an owner or a group that the caller cannot assign, if nobody loses read access by that.
-fn copy_ownership_and_mode(source: &Metadata, target: &File) -> Result<()> {
+fn copy_ownership_and_mode(source: &Metadata, acl: Option<Vec<u8>>, target: &File) -> Result<()> {
     let (owner, group, mut mode) = (source.uid(), source.gid(), source.mode());
     // Root reads a file under any owner.
     if let Err(error) = fchown(target, Some(owner), None)
@@ -211,14 +216,26 @@ fn copy_ownership_and_mode(source: &Metadata, target: &File) -> Result<()> {
         return Err(error).context(format!("cannot keep its owner, user {owner}"));
     }
     if let Err(error) = fchown(target, None, Some(group)) {
-        let is_world_readable = mode & 0o004 != 0;
-        if group != 0 && !is_world_readable {
+        let (is_group_readable, is_world_readable) = (mode & 0o040 != 0, mode & 0o004 != 0);
+        if is_group_readable && !is_world_readable {
             return Err(error).context(format!("cannot keep its group {group}, which reads it"));
         }
         // The caller's group gets no permission that other users lack.
         mode &= !0o070 | (mode & 0o007) << 3;
     }
+    if let Some(acl) = acl {
+        let result = fsetxattr(target, ACCESS_ACL_NAME, &acl, XattrFlags::empty());
+        result.context("cannot keep its ACL")?;
+    }
     Ok(target.set_permissions(Permissions::from_mode(mode))?)
+}
+
+/// Returns `None` if the file has no ACL, or its file system supports none.
+fn read_access_acl(path: &Path) -> Option<Vec<u8>> {
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    let size_bytes = getxattr(path, ACCESS_ACL_NAME, &mut acl[..]).ok()?;
+    acl.truncate(size_bytes);
+    Some(acl)
 }
 
 fn find_numbered_path(path: &Path) -> PathBuf {
@@ -248,7 +265,8 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
 mod tests {
     use std::os::unix::fs::chown;
 
-    use rustix::process::Uid;
+    use rustix::process::{Gid, Uid, geteuid};
+    use rustix::thread::{set_thread_gid, set_thread_groups};
 
     use super::*;
 
@@ -305,5 +323,50 @@ mod tests {
         drop(chown(&path, None, Some(FOREIGN_GROUP)));
         fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
         assert_eq!(replace_file_as(owner, &path).is_err(), is_foreign);
+    }
+
+    /// For a user other than root, the file's group is that user's own.
+    #[test]
+    fn group_0_is_not_given_up_while_only_it_reads_the_file() {
+        let (directory, owner) = create_service_directory();
+        let path = directory.path().join("cluster.toml");
+        fs::write(&path, "old").unwrap();
+        let is_foreign =
+            chown(&path, Some(SERVICE_USER), Some(0)).is_ok() && owner != geteuid().as_raw();
+        let replace_file = || {
+            if is_foreign {
+                set_thread_groups(&[]).unwrap();
+                set_thread_gid(Gid::from_raw(SERVICE_USER)).unwrap();
+            }
+            replace_file_as(owner, &path)
+        };
+        for (mode, is_refused) in [(0o640, is_foreign), (0o600, false)] {
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            let result = std::thread::scope(|scope| scope.spawn(replace_file).join().unwrap());
+            assert_eq!(result.is_err(), is_refused, "{mode:o}");
+        }
+    }
+
+    /// On a file system without ACLs, neither file has one.
+    #[test]
+    fn replacement_keeps_the_access_acl() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cluster.toml");
+        fs::write(&path, "old").unwrap();
+        // The version, then the tag and the permissions of the owner, a user, the group, the mask and others.
+        let mut acl = 2u32.to_le_bytes().to_vec();
+        for (tag, permissions) in [(1, 6), (2, 4), (4, 0), (0x10, 4), (0x20, 0)] {
+            acl.extend([tag, 0, permissions, 0]);
+            acl.extend(SERVICE_USER.to_le_bytes());
+        }
+        let has_acl =
+            rustix::fs::setxattr(&path, ACCESS_ACL_NAME, &acl, XattrFlags::empty()).is_ok();
+        let expected_acl = read_access_acl(&path);
+        assert_eq!(expected_acl.is_some(), has_acl);
+        OutputFile::create_replacement(&path)
+            .unwrap()
+            .commit(b"new")
+            .unwrap();
+        assert_eq!(read_access_acl(&path), expected_acl);
     }
 }
