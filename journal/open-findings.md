@@ -6,11 +6,10 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | finding | what was tried | test |
 |---|---|---|
 | An undated repeat after the id window pays again | Fixed if the copy or retry is dated inside the window. A later one cannot be told from the reuse of an id (`bug-held-retry.md`) | `copy_of_an_undated_file_is_not_paid_after_the_id_window` |
-| An id that changed unseen pays again; a new id that resembles a paid one is refused | A few ids of a CSV file are looked up in their other spellings. Names of months, and a lookup of every row, were not attempted (`bug-id-variants.md`) | `row_that_has_lost_its_leading_zeros_is_not_paid_again_among_new_rows`, `transaction_without_a_uetr_keeps_its_id_in_another_message`, `row_that_has_lost_a_trailing_zero_is_not_paid_again_after_a_short_id`, `id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again`, `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
+| An id that changed unseen pays again; a new id that resembles a paid one is refused | Up to 250 ids of a CSV file are looked up in their other spellings, at 19 to 47 reads each and more for a date, and an unquoted `01/01/27` is refused. Only English names of months are looked up (`bug-id-variants.md`) | `single_row_that_has_lost_its_zeros_is_found_in_a_large_file`, `id_with_a_german_month_that_has_become_a_date_is_not_paid_again`, `transaction_without_a_uetr_keeps_its_id_in_another_message`, `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | Prose does not stop a row | Refusing every title and note would refuse 58 of 144 ordinary variants (`bug-contradicting-text.md`). Comparing amounts under unknown labels refused ordinary titles, and was taken back (`bug-control-total.md`) | `row_is_refused_for_any_note_that_withholds_it`, `total_after_an_unknown_label_is_compared`, `count_after_an_unknown_label_is_compared`, `lower_total_after_a_phrase_is_compared` |
 | A shifted row has as many cells as the header | It is also an ordinary row (`bug-shifted-cells.md`) | `whole_amount_between_text_and_a_number_column_is_refused` |
-| Short rows and quoted lines | Each damaged file is also a well-formed one, and the reverse. Accepting two-line addresses lets one more form of stray quotes hide a short row (`bug-stray-quotes.md`) | `short_rows_that_have_lost_their_line_end_are_refused`, `stray_quotes_around_a_short_row_with_a_member_id_are_refused`, `quoted_line_that_resembles_a_transfer_is_accepted` |
-| Correct totals are refused | Not attempted: they have the form of a wrong count or a negative sum (`bug-totals-row-as-title.md`) | `total_whose_label_has_a_number_or_a_dash_is_accepted` |
+| Short rows and quoted lines | Fixed where the second payee is in a reference or a note, or another row is short. Otherwise the damaged file has the bytes of an ordinary one (`bug-joined-short-rows.md`, `bug-stray-quotes.md`) | `joined_rows_whose_second_payee_is_in_a_name_column_are_refused`, `quoted_line_that_resembles_a_transfer_is_accepted` |
 | A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bug-fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
 | A UETR that was first sent without customers is reused | A conflict for every such repeat also refuses the true ones (`bug-reused-uetr.md`) | `uetr_that_was_first_sent_without_customers_is_a_conflict` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bug-hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
@@ -26,30 +25,27 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bug-copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
 | A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bug-unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
 | A moved archive before a lost block | Only the hash chain proves its segments (`bug-archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
-| A hostile peer restarts or slows a pruning node's rebuild | Not attempted: it needs the chain proved before any block is executed (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`; **none** for the limit at 450 ms |
-| A restore of a pruned log lacks its oldest entries; a backup's history can be ahead of its log | Not attempted: nothing proves those entries (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks`, `a_backup_of_a_node_that_has_lost_its_newest_segments_verifies` |
-| A passing read error is recorded as a loss, which **refuses some statements by date that b6509b0 served** | Not attempted (`bug-partial-outage-drops-history.md`) | `a_start_after_a_read_error_has_passed_reports_no_loss` |
-| `--history` succeeds before the scrub has found a gap | Not attempted (`bug-status-hides-missing-history.md`) | `a_missing_segment_is_reported_from_the_start` |
+| A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
+| A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
 | A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bug-refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
 | A stale cluster file | Fixed for a client that reaches a correct node (`bug-stale-file-forks.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
-| `cluster update` at 1 Mbit/s | It stores the updates, but the first run still exits with 3 (`bug-updates-on-a-slow-downlink.md`) | `stale_client_receives_at_most_two_copies_of_its_updates` |
-| A bank's round trip of 2 s, or of 1.5 s with a stale file | Silence cannot be told from an outage within 3 s (`bug-distant-bank-gets-no-quorum.md`). The stale file's case was not attempted: its second handshake reports no progress | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum`; **none** for the stale file |
-| A node with a round trip of 7 s does not join | Not traced: each connection closes as silent for 10 s | **none** |
-| A rebuild inside a start ignores SIGTERM | Not attempted | **none** |
-| A dead leader beside a round trip of 6 s | Traced, not attempted. The view ends within P3's 20 s (`bug-dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
-| A slow primary beside late backups | One fix was rejected on paper (`bug-slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
+| Each node sends a stale client its own copy of the updates | `cluster update` asks again, and succeeds at 0.5 Mbit/s. Fewer copies were not attempted (`bug-updates-on-a-slow-downlink.md`) | `stale_client_receives_at_most_two_copies_of_its_updates` |
+| A bank's round trip of 2 s | Silence cannot be told from an outage within 3 s (`bug-distant-bank-gets-no-quorum.md`) | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum` |
+| A dead leader beside a round trip of 6 s | Half the wait of `unreachable` gave 30 s. Without it the limit is met, but each brief absence on slow links ends a view (`bug-dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
+| A slow primary beside late backups | Two other measures of the lag replaced it, and correct primaries too (`bug-slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
 | A slow primary between frequent slow syncs | The memory of slow syncs is cut to one sync. Without any, correct primaries are replaced (`bug-sudden-slow-syncs.md`) | `slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs` |
+| An onset of slow syncs before a proposal | Fixed up to 2.8 s. A later `request_age` also keeps a silent primary longer (`bug-onset-before-a-proposal.md`) | `syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bug-slow-voter-replaces-masters.md`, `bug-primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
 | Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bug-waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bug-large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bug-slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
 | Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bug-overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
 | Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bug-starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
-| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. The longest waits look like banks that leave a hostile entry node late, which was not attempted (`bug-full-lanes.md`) | `hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound` |
-| Scenario limits | The stall is traced at 4 nodes, and no fix was written (`bug-stall-behind-the-backlog.md`, `scenarios-on-eight-cores.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
+| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bug-full-lanes.md`) | `hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound`, `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
+| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bug-stall-behind-the-backlog.md`). The other two were not attempted (`scenarios-on-eight-cores.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
 | Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bug-copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bug-cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
-| A flood from many addresses | Nothing was built: no policy tells an observer from the flood (`bug-flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
+| A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bug-flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
 | A proposal per view is kept | A bound was run, and ended liveness (`bug-proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
 
 ## Promises that fixes have narrowed
@@ -60,18 +56,9 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 
 ## Seen once by a tester, and not traced
 
-- One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s. A disk that hung for 200 s raised no alert of its own.
+- One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s.
 - With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane.
 - Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun.
-- A forced exit of an import leaves its report's temporary file. A `TtlNbOfDocs` of 4 accepts 2 messages with separate headers. `cluster update` fails on a file of root whose group the user is not in.
-- After real damage to the history on all nodes, a refused statement names no usable start. Beside a restored and a paused node, a statement by date took 10 s.
-
-## Leads, by reading
-
-- A checkpoint overwrites the newest file of headers if it cannot read it. Evidence that a start could not read stays unread until the next start if all nodes prune. A deleted file of the id log stops further repairs of it until a restart.
-- The rebuild never raises its timeouts, so one block that takes over 15 s holds it. `link_to_log` does not report a damaged first block to the scrub.
-- A primary that has not yet proposed a batch when its own sync of 3 s or more begins can be replaced under `request_age`, also in the cooldown. It did not occur in the simulator, but may explain one replacement in each of 5 real runs on saturated cores.
-- Stray quotes can drop a row whose own cell has two lines. This release and b6509b0 both report version 0.1.0.
 
 ## Checks that are weaker than they were
 
