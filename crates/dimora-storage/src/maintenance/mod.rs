@@ -71,6 +71,8 @@ pub struct Maintenance {
     committee: Committee,
     /// The segments that could not be read for the archive. They wait for the scrub, and the others go on.
     unreadable_heights: BTreeSet<Height>,
+    /// The last move of a segment to the archive has ended with an error.
+    has_move_failed: bool,
 }
 
 impl Maintenance {
@@ -101,6 +103,7 @@ impl Maintenance {
             processed_below,
             history_rebuild: None,
             unreadable_heights: BTreeSet::new(),
+            has_move_failed: false,
             has_id_log_repair_failed: false,
         })
     }
@@ -119,10 +122,15 @@ impl Maintenance {
             .add_context("measure", "the data directory")
     }
 
-    /// Returns `None` without an archive too.
+    /// Returns `None` without an archive too. No space is available while moves fail, as on a read-only disk.
     pub fn get_archive_space(&self) -> Result<Option<DiskSpace>> {
         let archive = self.reader.log.archive.as_ref();
-        (archive.map_or(Ok(None), |it| it.disk.get_space())).add_context("measure", "the archive")
+        let space = archive.map_or(Ok(None), |it| it.disk.get_space());
+        let mut space = space.add_context("measure", "the archive")?;
+        if let Some(space) = space.as_mut().filter(|_| self.has_move_failed) {
+            space.available_bytes = 0;
+        }
+        Ok(space)
     }
 
     /// Updates [`Reader::get_last_backup_time`], which another process sets.
@@ -191,6 +199,7 @@ impl Maintenance {
                 continue;
             }
             let result = self.archive_segment(heights, archive);
+            self.has_move_failed = result.is_err();
             if !matches!(result, Ok(true)) {
                 remove_temporary_segment(archive, heights.start)?;
             }

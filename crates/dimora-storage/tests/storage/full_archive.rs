@@ -135,6 +135,24 @@ fn a_failed_move_leaves_no_temporary_file() {
 }
 
 #[test]
+fn an_archive_has_no_available_space_while_moves_fail() {
+    let node = Node::new();
+    let mut store = node.open_store(1).unwrap();
+    node.script.advance_store(&mut store, 30);
+    node.archive.set_available_percent(50);
+    let retention = Retention::Archive {
+        local_segment_count: 0,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    for is_failing in [true, false] {
+        node.archive.set_sync_failure(is_failing);
+        assert_eq!(maintenance.process_sealed_segments().is_err(), is_failing);
+        let space = maintenance.get_archive_space().unwrap().unwrap();
+        assert_eq!(space.available_bytes == 0, is_failing);
+    }
+}
+
+#[test]
 fn a_damaged_archived_segment_is_repaired_on_the_data_disk() {
     let node = Node::with_full_archive();
     flip_bit(&node.archive.inner, FIRST_SEGMENT_NAME, 1000);
