@@ -232,9 +232,7 @@ impl StatementReader {
         };
         let find_last_sequence = async {
             let end = self.search_entries(falls, oldest_time);
-            let end = end.await?;
-            let start = last_sequence.max(end.saturating_sub(MAX_PAGE_ENTRY_COUNT as u64));
-            self.find_readable_start(start..end).await
+            self.find_readable_start(last_sequence..end.await?).await
         };
         match find_last_sequence.await {
             Ok(last_sequence) => ClientError::PeriodPruned {
@@ -246,8 +244,22 @@ impl StatementReader {
     }
 
     /// Returns the lowest index in `range` from which none of its entries is pruned, or its end.
+    ///
+    /// It reads pages backwards from the end, since any number of readable entries can precede a
+    /// pruned one, and bisects the first page that fails.
     async fn find_readable_start(&self, range: Range<u64>) -> Result<u64, ClientError> {
-        let (mut low, mut high) = (range.start, range.end);
+        let mut high = range.end.max(range.start);
+        let mut low = loop {
+            if high == range.start {
+                return Ok(high);
+            }
+            let page_start = (range.start).max(high.saturating_sub(MAX_PAGE_ENTRY_COUNT as u64));
+            match self.fetch_entries(page_start..high).await {
+                Ok(_) => high = page_start,
+                Err(ClientError::Refused(Refusal::Pruned)) => break page_start + 1,
+                Err(error) => return Err(error),
+            }
+        };
         while low < high {
             let middle = low + (high - low) / 2;
             match self.fetch_entries(middle..high).await {

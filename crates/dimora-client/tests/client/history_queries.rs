@@ -194,3 +194,28 @@ async fn search_needs_no_old_entry_while_only_a_weak_quorum_holds_the_period() {
     mock.set_lie(3, Lie::DamagedHistory(20));
     assert_eq!(statement.count_entries_before(times[25]).await.unwrap(), 25);
 }
+
+#[tokio::test]
+async fn pruning_error_skips_no_entry_of_an_oldest_block_with_several_pages() {
+    // The stored entries are below, at and above a multiple of the page size.
+    for stored_count in [999, 1000, 1001, 2000, 2500] {
+        let (mock, _, times) = start_with_entries().await;
+        let client = mock.create_client(1);
+        mock.set_clock_lead(Duration::from_secs(10));
+        let transfers = (41..41 + stored_count).map(|id| create_transfer(id, 2, 1));
+        client.send_transfers(transfers.collect()).await.unwrap();
+        let statement = client.open_statement(Currency::EUR).await.unwrap();
+        assert_eq!(
+            u128::from(statement.account().entry_count),
+            40 + stored_count
+        );
+        (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(40)));
+        let search_error = statement.count_entries_before(times[0]).await.unwrap_err();
+        for error in [search_error, statement.explain_pruning().await] {
+            let ClientError::PeriodPruned { last_sequence, .. } = error else {
+                panic!("{error}");
+            };
+            assert_eq!(last_sequence, 40, "stored_count is {stored_count}");
+        }
+    }
+}
