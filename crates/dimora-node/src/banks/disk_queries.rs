@@ -112,7 +112,8 @@ fn read_slice(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<AccountEn
     })
 }
 
-/// Returns the height and the time of the entry's block or, if that is pruned or lost for good, of one that follows it.
+/// Returns the height of the entry's block or, if that is pruned or lost for good, of one that follows it,
+/// and a time that is not before the one at which a search counts the entry.
 pub fn read_entry_time(
     reader: &Reader,
     bank: BankId,
@@ -125,7 +126,10 @@ pub fn read_entry_time(
         first_sequence: sequence,
         entry_count: 1,
     };
-    let result = read_slice(reader, &range)?.map(|entries| (entries[0].height, entries[0].time));
+    // After a fall of ledger time, a block's own time can be before its corrected one.
+    let bound_time =
+        |height, time: Timestamp| (height, time.max(reader.correct_time(height, time)));
+    let result = read_slice(reader, &range)?.map(|it| bound_time(it[0].height, it[0].time));
     if result != Err(Refusal::Pruned) {
         return Ok(result);
     }
@@ -136,9 +140,7 @@ pub fn read_entry_time(
     if let Some(first_height) = bound {
         for height in (first_height..).take(MAX_CERTIFICATE_SEARCH_COUNT) {
             if let Some(certificate) = reader.read_certificate(height)? {
-                // After a fall of ledger time, the block's own time can be before the entry's.
-                let time = certificate.header.time;
-                return Ok(Ok((height, time.max(reader.correct_time(height, time)))));
+                return Ok(Ok(bound_time(height, certificate.header.time)));
             }
         }
     }
@@ -156,4 +158,50 @@ pub fn read_first_operations(
         None if height < reader.get_first_height() && reader.has_pruned() => Err(Refusal::Pruned),
         None => Err(Refusal::NotReady),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dimora_ledger::testing::TestCluster;
+    use dimora_storage::{Store, StoreOptions};
+    use dimora_types::{
+        Amount, Block, GroupCommit, Operation, RuleVersion, Submitter, Transfer, TransferId,
+    };
+
+    use super::*;
+
+    /// A client skips an entry that f+1 nodes have pruned if f+1 nodes give an earlier time for it.
+    #[test]
+    fn stored_entry_under_slow_clocks_counts_at_its_corrected_time() {
+        let (mut cluster, directory) = (TestCluster::new(4, 4), tempfile::tempdir().unwrap());
+        cluster.rule_version = RuleVersion::V3;
+        let options = StoreOptions::default();
+        let mut store = Store::open_directory(directory.path(), &cluster.file, options).unwrap();
+        let get_time = |height: Height| {
+            let error_ms = u64::from((21..=25).contains(&height)) * 120_000;
+            Timestamp(1_800_000_000_000 + height * 1000 - error_ms)
+        };
+        let mut parent: Option<Arc<Block>> = None;
+        for height in 1..=40 {
+            let (id, time) = (TransferId([1; 16]), get_time(height));
+            let transfer = Transfer::new(id, BankId(2), Amount(1), Currency::EUR, time);
+            let operation = Operation::Transfers(vec![transfer]);
+            let request = cluster.sign_request(Submitter::Bank(BankId(1)), &operation);
+            let requests = Vec::from_iter((height == 23).then_some(request));
+            let block = Arc::new(cluster.build_block(parent.as_deref(), time, requests));
+            let group = GroupCommit {
+                batches: block.batches.clone(),
+                blocks: vec![block.clone()],
+                ..GroupCommit::default()
+            };
+            store.writer.commit(&group).unwrap();
+            store.executor.execute(parent.insert(block)).unwrap();
+        }
+        let result = read_entry_time(&store.reader, BankId(2), Currency::EUR, 1);
+        let (height, time) = result.unwrap().unwrap();
+        assert_eq!(height, 23);
+        assert!(time >= get_time(20), "a statement could omit the entry");
+    }
 }
