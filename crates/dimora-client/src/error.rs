@@ -50,6 +50,13 @@ pub enum ClientError {
         currency: Currency,
         last_sequence: u64,
     },
+    /// A search by time would misplace entries if the nodes' clocks are slow, as the client's suggests.
+    #[error(
+        "ledger time has fallen near this period and is {} s behind this host's clock, so entries \
+         may be misdated; try again when the nodes' clocks and this one agree, or select by `after`",
+        lag.as_secs()
+    )]
+    SlowLedgerTime { lag: Duration },
     /// The ledger ordered the request and ignored it.
     #[error("the ledger ignored the request ({0}): {description}", description = .0.description())]
     Failed(RequestFailure),
@@ -98,6 +105,7 @@ impl ClientError {
             Self::Timeout { .. }
             | Self::NoQuorum { .. }
             | Self::TooManyPending { .. }
+            | Self::SlowLedgerTime { .. }
             | Self::Closed => ClientErrorKind::Retryable,
             Self::Incompatible { .. }
             | Self::Refused(_)
@@ -159,6 +167,7 @@ impl ClientError {
             Self::NoQuorum { .. } => "no_quorum",
             Self::Incompatible { .. } => "incompatible",
             Self::Refused(_) | Self::PeriodPruned { .. } | Self::CursorPruned { .. } => "refused",
+            Self::SlowLedgerTime { .. } => "period_open",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",
             Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",

@@ -13,8 +13,11 @@ use dimora_types::{
 };
 
 use crate::agreement::PruningQuorum;
-use crate::client::{Client, Verified};
+use crate::client::{Client, Verified, read_wall_clock};
 use crate::error::ClientError;
+
+/// Up to this lag behind the client's clock, ledger time counts as right.
+const MAX_LEDGER_TIME_LAG: Duration = Duration::from_secs(5);
 
 /// Consecutive entries: the opening balance plus the entries is the closing balance.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +45,8 @@ pub struct StatementReader {
     account: AccountState,
     height: Height,
     time: Timestamp,
+    /// How far `time` was behind the client's clock.
+    lag: Duration,
     /// The sequence number of the last entry that was read or skipped.
     position: u64,
     /// The balance after that entry, if it was read.
@@ -51,11 +56,13 @@ pub struct StatementReader {
 impl Client {
     /// Starts a statement that reflects every transfer that has a receipt by now.
     pub async fn open_statement(&self, currency: Currency) -> Result<StatementReader, ClientError> {
-        Ok(StatementReader::new(
-            self.clone(),
-            &self.get_accounts().await?,
-            currency,
-        ))
+        // It is read first, so that a slow answer does not count as lag.
+        let wall_time = read_wall_clock();
+        let reader = StatementReader::new(self.clone(), &self.get_accounts().await?, currency);
+        Ok(StatementReader {
+            lag: wall_time.duration_since(reader.time),
+            ..reader
+        })
     }
 }
 
@@ -76,6 +83,7 @@ impl StatementReader {
             account,
             height,
             time,
+            lag: Duration::ZERO,
             position: 0,
             balance: None,
         }
@@ -120,9 +128,18 @@ impl StatementReader {
 
     /// Returns the number of entries whose ledger time is before `time`, by binary search. An entry
     /// of a clock error counts at its [corrected time](dimora_types::TimeFalls::correct_time). It fails with
-    /// [`ClientError::PeriodPruned`] only if an entry at or after `time` may be pruned.
+    /// [`ClientError::PeriodPruned`] only if an entry at or after `time` may be pruned, and with
+    /// [`ClientError::SlowLedgerTime`] if `time` follows a fall that the client's clock contradicts.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
-        let falls = self.read_time_falls().await?;
+        let (falls, lag) = (self.read_time_falls().await?, self.lag);
+        // The ledger takes the present as right, so slow clocks move the entries of the last `lag` before
+        // their fall to its time. The factor covers the delay of the read that has measured `lag`.
+        let is_disputed = |(_, fall_time): &(Height, Timestamp)| {
+            *fall_time < time && time.duration_since(*fall_time) / 2 <= lag
+        };
+        if lag > MAX_LEDGER_TIME_LAG && falls.as_slice().iter().any(is_disputed) {
+            return Err(ClientError::SlowLedgerTime { lag });
+        }
         match self.search_entries(&falls, time).await {
             Err(error) => Err(self.complete_pruning_error(&falls, error).await),
             count => count,

@@ -79,6 +79,7 @@ struct State {
 
 pub struct MockCluster {
     pub cluster: TestCluster,
+    clock_lag: Mutex<Duration>,
     state: Mutex<State>,
 }
 
@@ -107,7 +108,11 @@ impl MockCluster {
             clock_lead: Duration::ZERO,
             connection_keys: Default::default(),
         });
-        let mock = Arc::new(Self { cluster, state });
+        let mock = Arc::new(Self {
+            cluster,
+            clock_lag: Mutex::default(),
+            state,
+        });
         for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
             let mock = mock.clone();
             tokio::spawn(async move {
@@ -131,6 +136,15 @@ impl MockCluster {
     /// Sets how far the clocks of all nodes are ahead.
     pub fn set_clock_lead(&self, lead: Duration) {
         self.state.lock().unwrap().clock_lead = lead;
+    }
+
+    /// Sets how far the clocks of all nodes are behind. Unlike a lead, that shows in receipts.
+    pub fn set_clock_lag(&self, lag: Duration) {
+        *self.clock_lag.lock().unwrap() = lag;
+    }
+
+    fn read_clock(&self) -> Timestamp {
+        read_wall_clock().saturating_sub(*self.clock_lag.lock().unwrap())
     }
 
     /// Counts the updates that all correct nodes together have sent.
@@ -417,7 +431,7 @@ impl MockCluster {
     }
 
     fn execute_block(&self, state: &mut State, requests: Vec<Arc<SignedRequest>>) -> Vec<Outcome> {
-        let time = read_wall_clock().saturating_add(state.clock_lead);
+        let time = self.read_clock().saturating_add(state.clock_lead);
         let block = self
             .cluster
             .build_block(state.blocks.last(), time, requests);
@@ -505,7 +519,7 @@ impl MockCluster {
     ) -> Arc<BlockCertificate> {
         let header = BlockHeader {
             height,
-            time: read_wall_clock(),
+            time: self.read_clock(),
             chain_hash: Digest([1; 32]),
             state_hash: Digest([2; 32]),
             outcome_root: hash_outcome(&proof.request_digest, proof.lane, &proof.outcome),

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use dimora_client::{ClientError, Cursor};
+use dimora_client::{Client, ClientError, Cursor, read_wall_clock};
 use dimora_types::*;
 
 use crate::mock::{Lie, MockCluster, create_transfer};
@@ -168,4 +168,54 @@ async fn search_by_time_ignores_a_clock_error_that_was_undone() {
     let statement = client.open_statement(Currency::EUR).await.unwrap();
     let time = statement.time().saturating_add(HOUR);
     assert_eq!(statement.count_entries_before(time).await.unwrap(), 5);
+}
+
+/// Returns the number of entries that a new statement counts before `time`.
+async fn count_entries_before(client: &Client, time: Timestamp) -> Result<u64, ClientError> {
+    let statement = client.open_statement(Currency::EUR).await?;
+    statement.count_entries_before(time).await
+}
+
+#[tokio::test]
+async fn search_by_time_is_refused_near_a_fall_while_the_clocks_of_the_nodes_are_slow() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    let time = read_wall_clock().saturating_sub(Duration::from_secs(60));
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    mock.set_clock_lag(Duration::from_secs(3600));
+    let result = count_entries_before(&client, time).await;
+    assert!(
+        matches!(result, Err(ClientError::SlowLedgerTime { .. })),
+        "{result:?}"
+    );
+    for (other_time, expected) in [(time.0 - 7_200_000, 0), (time.0 + 7_200_000, 1)] {
+        let count = count_entries_before(&client, Timestamp(other_time)).await;
+        assert_eq!(count.unwrap(), expected);
+    }
+    mock.set_clock_lag(Duration::ZERO);
+    assert_eq!(count_entries_before(&client, time).await.unwrap(), 0);
+}
+
+/// A known issue. The lead stands for the true time, so the client's clock is as slow as the nodes' become.
+/// That looks the same as fast clocks that are corrected.
+#[tokio::test]
+#[should_panic(expected = "the entry counts before its own time")]
+async fn search_by_time_is_right_while_the_clocks_of_the_nodes_and_the_client_are_slow() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    mock.set_clock_lead(Duration::from_secs(3600));
+    let time = read_wall_clock().saturating_add(Duration::from_secs(3540));
+    client
+        .send_transfer(create_transfer(1, 2, 1))
+        .await
+        .unwrap();
+    mock.set_clock_lead(Duration::ZERO);
+    let result = count_entries_before(&client, time).await;
+    assert!(
+        !matches!(result, Ok(1)),
+        "the entry counts before its own time"
+    );
 }
