@@ -17,6 +17,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A call's own resend reads as a duplicate | Fixed while f+1 nodes answer a query | `second_execution_is_no_duplicate_while_the_nodes_answer_no_query` |
 | Records of 96ac404 | No replay executes such a command; the state lacks the rest (`bug-unchecked-commands.md`) | `a_command_that_version_1_rejected_for_its_number_never_executes`, `a_colliding_reference_conflicts_with_a_version_1_record` |
 | A gradual clock error | Following it let an expired attempt settle under slow clocks (`bug-slow-clocks-expire-reservations.md`) | `ledger_time_follows_the_correction_of_a_gradual_error` |
+| A statement is short while the nodes' and the reader's clocks are slow | The reader's clock now detects slow nodes. If it is slow too, nothing differs from corrected fast clocks (`bug-statement-during-slow-clocks.md`) | `search_by_time_is_right_while_the_clocks_of_the_nodes_and_the_client_are_slow` |
 | Wrong clocks at the upgrade | An outage under slow clocks and corrected fast clocks give the same stamps. An exemption for the second paid twice, and was undone (`bug-not-found-before-the-upgrade.md`) | `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`, `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade` |
 | A clock error beside an outage; a reservation under fast clocks | Two histories with different true times give one state | `an_entry_keeps_its_period_if_the_error_outlasts_it`, `a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed` |
 | More than f journals are lost | The stall is required; resuming from it is a feature | `ledger_resumes_after_the_loss_of_more_than_f_journals` |
