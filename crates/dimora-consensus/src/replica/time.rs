@@ -65,12 +65,10 @@ impl Replica {
             return;
         }
         let clocks = self.read_clocks(self.now);
-        // The excess covers two syncs of a voter, and the proposal has waited for one of this node.
-        let allowance = self.watchdog.get_excess_latency() * 3 / 2;
         let lead = self.proposer.dated_at.saturating_sub(self.now.uptime);
         let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
             Some(time) if proposal.rule_version == RuleVersion::CURRENT => (clocks
-                .is_proposed_time_stale(time, allowance, lead))
+                .is_proposed_time_stale(time, self.compute_prepare_allowance(&clocks, time), lead))
             .then_some(ResignationReason::StaleTime),
             _ => Some(ResignationReason::OldRuleVersion),
         };
@@ -79,6 +77,24 @@ impl Replica {
         if let Some(reason) = reason {
             self.resign_with_reason(reason);
         }
+    }
+
+    /// Returns the further time that f+1 prepares of this node's proposal with `time` may take. A voter
+    /// that has restarted since `time` has lost the announcement and its excess latency, and allows none.
+    fn compute_prepare_allowance(&self, clocks: &Clocks, time: Timestamp) -> Duration {
+        let age = clocks
+            .choose_proposal_time()
+            .unwrap_or(time)
+            .duration_since(time);
+        let peer_count = (self.peers.get_responsive(self.now.uptime))
+            .filter(|(_, progress)| Duration::from_millis(progress.uptime_ms) >= age)
+            .count();
+        // This node supplies one of the f+1 prepares.
+        if peer_count < self.committee.max_faulty() {
+            return Duration::ZERO;
+        }
+        // The excess covers two syncs of a voter, and the proposal has waited for one of this node.
+        self.watchdog.get_excess_latency() * 3 / 2
     }
 
     /// A proposal leaves only after a sync, but its digest is announced at once. That proves when the

@@ -753,3 +753,32 @@ fn receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds() {
         first.completed_at - killed_at
     );
 }
+
+/// The restarted voters have no excess latency, and refuse the proposals that the slow syncs have delayed.
+#[test]
+fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {
+    for (delay_ms, restart_ms) in [(2100, 8400), (2600, 9400), (3000, 8400)] {
+        let mut simulation = start_steady_load(4)?;
+        let (nodes, delay) = (list_nodes(&simulation), from_ms(delay_ms));
+        let faults: Vec<_> = (nodes.iter())
+            .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
+            .collect();
+        simulation.run_for(from_ms(restart_ms))?;
+        let primary = simulation.get_master_primary();
+        for node in nodes.into_iter().filter(|node| *node != primary) {
+            simulation.restart_node(node, CrashKind::Kill, from_ms(400));
+        }
+        simulation.run_for(from_ms(300))?;
+        for fault in faults {
+            simulation.stop_fault(fault);
+        }
+        simulation.check_progress(from_s(20))?;
+        let rules = list_rules(&simulation);
+        let is_resignation = |rule: &Option<Rule>| *rule == Some(Rule::Resignation);
+        assert!(
+            rules.len() <= 1 && rules.iter().all(is_resignation),
+            "delay_ms {delay_ms}: {rules:?}"
+        );
+    }
+    Ok(())
+}
