@@ -43,7 +43,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bug-overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
 | Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bug-starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
 | Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bug-full-lanes.md`) | `hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound`, `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
-| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bug-stall-behind-the-backlog.md`). The other two were not attempted (`scenarios-on-eight-cores.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
+| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bug-stall-behind-the-backlog.md`). Without the allowance of `lag`, detection still takes 4.2 s (`bug-late-detection-on-busy-processors.md`). A budget of 3.3 s tolerates the pause, but gives a hostile primary a second more (`bug-slow-return-from-a-pause.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
 | Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bug-copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bug-cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
 | A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bug-flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
