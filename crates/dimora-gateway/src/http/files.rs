@@ -18,6 +18,8 @@ use super::stream::build_streamed_response;
 use crate::export::{ReportBuilder, ReportFormat};
 use crate::import::{ImportError, ImportOptions, PaymentFile, Submission};
 
+const SHUTDOWN_CAUSE: &str = "the gateway is shutting down";
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
@@ -91,7 +93,12 @@ pub async fn import_file(
         file.format().into()
     };
     let now = read_wall_clock();
-    let submission = Submission::prepare(&gateway.banks, file, now).await?;
+    let mut shutdown = gateway.shutdown.clone();
+    let cancellation = async move {
+        while shutdown.changed().await.is_ok() {}
+        SHUTDOWN_CAUSE
+    };
+    let submission = Submission::prepare_until(&gateway.banks, file, now, cancellation).await?;
     let state = Some((submission, ReportBuilder::new(format, now)));
     let chunks = futures::stream::try_unfold(state, move |state| {
         let is_stopping = gateway.shutdown.has_changed().is_err();
@@ -100,7 +107,7 @@ pub async fn import_file(
                 return Ok(None);
             };
             if is_stopping {
-                submission.stop_sending("the gateway is shutting down");
+                submission.stop_sending(SHUTDOWN_CAUSE);
             }
             let Some(results) = submission.send_next_requests().await? else {
                 builder.finish_report(submission.counts());

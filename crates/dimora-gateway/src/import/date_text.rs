@@ -1,6 +1,7 @@
 //! Parses a date as XML, a program or a spreadsheet writes it, if it has one possible value.
 
 use dimora_types::Timestamp;
+use jiff::SignedDuration;
 use jiff::civil::{Date, Time};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
@@ -20,9 +21,12 @@ const UNAMBIGUOUS_FORMATS: [&str; 9] = [
     "%Y-%m-%d%:z",
 ];
 const AMBIGUOUS_FORMATS: [&str; 4] = ["%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y"];
-const SHORT_YEAR_FORMATS: [&str; 7] = [
-    "%d/%m/%y", "%m/%d/%y", "%d.%m.%y", "%d-%m-%y", "%m-%d-%y", "%d-%b-%y", "%d %b %y",
-];
+const SHORT_YEAR_FORMATS: [&str; 4] = ["%d/%m/%y", "%m/%d/%y", "%d.%m.%y", "%d-%b-%y"];
+/// These also match a sort code, or the start of `8 Jan 28 payments`.
+const LABELLED_SHORT_YEAR_FORMATS: [&str; 3] = ["%d-%m-%y", "%m-%d-%y", "%d %b %y"];
+const YEAR_FIRST_FORMATS: [&str; 2] = ["%y/%m/%d", "%y.%m.%d"];
+/// Up to this age, a date such as `26/12/28` may be that of the export, with its year first.
+const MAX_EXPORT_AGE: SignedDuration = SignedDuration::from_hours(31 * 24);
 const TIME_FORMATS: [&str; 4] = ["%H:%M:%S", "%H:%M", "%I:%M:%S %p", "%I:%M %p"];
 /// An earlier year has two digits, or was cut.
 const MIN_YEAR: i16 = 1970;
@@ -90,11 +94,19 @@ fn list_local_dates(text: &str) -> impl Iterator<Item = Date> {
 
 /// Returns the earliest date that `text` can mean, with either order of day and month. A two-digit
 /// year counts up to the year after `today`, because a version or a sort code has the same form.
-pub fn find_earliest_date(text: &str, today: Date) -> Option<Date> {
+/// `has_date_label` is true if the row of `text` has a word such as `date`.
+pub fn find_earliest_date(text: &str, today: Date, has_date_label: bool) -> Option<Date> {
     let parse = |format| Date::strptime(format, text).ok();
     let year_first = parse("%y-%m-%d").filter(|date| date.year() >= today.year() - 1);
-    let short_year_dates = (SHORT_YEAR_FORMATS.into_iter().filter_map(parse))
+    let labelled_dates = (LABELLED_SHORT_YEAR_FORMATS.into_iter().filter_map(parse))
         .chain(year_first)
+        .filter(|_| has_date_label);
+    let export_dates = (YEAR_FIRST_FORMATS.into_iter().filter_map(parse)).filter(|date| {
+        !has_date_label && *date <= today && today.duration_since(*date) <= MAX_EXPORT_AGE
+    });
+    let short_year_dates = (SHORT_YEAR_FORMATS.into_iter().filter_map(parse))
+        .chain(labelled_dates)
+        .chain(export_dates)
         .filter(|date| date.year() <= today.year() + 1);
     list_local_dates(text).chain(short_year_dates).min()
 }
@@ -104,4 +116,24 @@ pub fn convert_to_date(time: Timestamp) -> Date {
     let millis = time.0.try_into().unwrap_or(i64::MAX);
     let instant = jiff::Timestamp::from_millisecond(millis).unwrap_or(jiff::Timestamp::MAX);
     Offset::UTC.to_datetime(instant).date()
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::civil::date;
+
+    use super::*;
+
+    #[test]
+    fn year_is_first_only_in_a_recent_date_without_a_label() {
+        for (text, has_date_label, expected) in [
+            ("26/12/28", false, date(2026, 12, 28)),
+            ("26.12.28", false, date(2026, 12, 28)),
+            ("26/12/28", true, date(2028, 12, 26)),
+            ("26/02/27", false, date(2027, 2, 26)),
+        ] {
+            let actual = find_earliest_date(text, date(2027, 1, 9), has_date_label);
+            assert_eq!(actual, Some(expected), "{text}");
+        }
+    }
 }

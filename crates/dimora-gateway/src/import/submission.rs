@@ -68,8 +68,19 @@ impl Submission {
     /// transfer for which neither the file nor its options have a date.
     pub async fn prepare(
         banks: &BankResolver,
+        file: PaymentFile,
+        default_time: Timestamp,
+    ) -> Result<Self, SubmissionError> {
+        Self::prepare_until(banks, file, default_time, std::future::pending()).await
+    }
+
+    /// Like [`Self::prepare`]. If `cancellation` returns a cause before the lookups of the ids have
+    /// ended, the whole file is reported as not sent.
+    pub async fn prepare_until(
+        banks: &BankResolver,
         mut file: PaymentFile,
         default_time: Timestamp,
+        cancellation: impl Future<Output = &'static str>,
     ) -> Result<Self, SubmissionError> {
         let (format, id_window) = (file.format(), banks.client().cluster().id_window());
         if let Some((dates, position)) = file.latest_dates
@@ -81,18 +92,24 @@ impl Submission {
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
         let (client, positions) = (banks.client(), file.agents.payee_positions());
-        let mut lookup_result = match format {
-            FileFormat::Csv => find_ambiguous_payee(client, positions, &payees).await,
-            FileFormat::Iso20022 => Ok(None),
-        };
-        if matches!(lookup_result, Ok(None)) {
-            lookup_result = find_paid_variant(client, &file.samples, &payees).await;
-        }
-        let read_error = match lookup_result {
-            Ok(Some((position, problem))) => {
-                return Err(problem.at(format.get_location(position)).into());
+        let find_problem = async {
+            if format == FileFormat::Csv
+                && let Some(problem) = find_ambiguous_payee(client, positions, &payees).await?
+            {
+                return Ok(Some(problem));
             }
-            result => result.err(),
+            find_paid_variant(client, &file.samples, &payees).await
+        };
+        let stop_cause = tokio::select! {
+            biased;
+            result = find_problem => match result {
+                Ok(Some((position, problem))) => {
+                    return Err(problem.at(format.get_location(position)).into());
+                }
+                Ok(None) => None,
+                Err(error) => Some(format!("the lookup of its ids failed: {error}")),
+            },
+            cause = cancellation => Some(cause.to_owned()),
         };
         let mut submission = Self {
             client: banks.client().clone(),
@@ -106,8 +123,8 @@ impl Submission {
             stop_message: None,
             counts: StatusCounts::default(),
         };
-        if let Some(error) = read_error {
-            submission.stop_sending(&format!("the lookup of its ids failed: {error}"));
+        if let Some(cause) = stop_cause {
+            submission.stop_sending(&cause);
         }
         Ok(submission)
     }

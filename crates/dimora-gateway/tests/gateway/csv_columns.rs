@@ -287,6 +287,62 @@ fn title_with_a_date_that_is_future_in_every_order_is_refused() {
 }
 
 #[test]
+fn title_with_numbers_that_resemble_a_short_date_is_accepted() {
+    let year = (jiff::Zoned::now().in_tz("UTC").unwrap().year() + 1) % 100;
+    let import = |title: &str| {
+        let title = title.replace("YY", &year.to_string());
+        import_in_euros(&format!("{title}\nid,payee,amount\nA,b,7.00\n"))
+    };
+    for title in [
+        "Payment run 8 Jun (YY payments)",
+        "Batch 12 Jun YY, 2020",
+        "Sort code 20-06-YY",
+        "Sort code,11-06-YY",
+    ] {
+        import(title).expect(title);
+    }
+    for title in [
+        "Value date,15 Jun YY",
+        "Execution,15-06-YY",
+        "Payment run 15.06.YY",
+        "Payment run 15-Jun-YY",
+    ] {
+        let error = import(title).expect_err(title);
+        assert!(error.contains("a title is not obeyed"), "{title}: {error}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the future date is not compared")]
+fn short_future_date_without_a_label_is_refused() {
+    let year = (jiff::Zoned::now().in_tz("UTC").unwrap().year() + 1) % 100;
+    let file = build_titled_file(&format!("Payment run 15 Jun {year}"));
+    import_in_euros(&file).expect_err("the future date is not compared");
+}
+
+#[test]
+fn identifier_beside_the_currency_of_a_total_is_not_compared() {
+    let build_file = |title: &str| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\n");
+    for title in [
+        "Total for account 12345678 (EUR): AMOUNT.00",
+        "Total payments 20270108 (EUR),AMOUNT.00",
+        "Total for batch 4711 EUR AMOUNT.00",
+        "Grand total AMOUNT.00 EUR (limit 50000 EUR)",
+        "Grand total AMOUNT EUR",
+    ] {
+        assert_eq!(
+            import_file(build_file(&title.replace("AMOUNT", "7"))).len(),
+            1
+        );
+        assert_refused(build_file(&title.replace("AMOUNT", "8")), "a total of 8");
+    }
+    for title in ["Total for batch 4711 (EUR): 7", "Total batch 4711 EUR 7"] {
+        assert_eq!(import_file(build_file(title)).len(), 1, "{title}");
+    }
+    assert_refused(build_file("Grand total EUR 8,50"), "a total of 8");
+}
+
+#[test]
 fn title_with_a_scale_beside_its_currency_is_refused() {
     for title in [
         "Amounts in EUR k",

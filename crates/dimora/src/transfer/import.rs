@@ -2,12 +2,14 @@
 
 use std::fs::{File, Metadata};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::read_wall_clock;
 use dimora_gateway::banks::BankResolver;
+use dimora_gateway::export::is_status_report;
 use dimora_gateway::import::{DecimalSeparator, Encoding, ImportOptions, PaymentFile, Submission};
 use dimora_gateway::redating::MAX_RETAINED_LEAD;
 use dimora_gateway::time::parse_time;
@@ -16,8 +18,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::dry_run::print_instructions;
 use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, RetryAdvice};
-use super::report_file::ReportFile;
 use crate::exit::{CommandResult, ExitStatus};
+use crate::files::OutputFile;
 use crate::options::{ClientOptions, DryRunClientOptions};
 use crate::output::{Output, format_time, print_diagnostic};
 use crate::signals::{force_exit_after_interruption, wait_for_interruption};
@@ -103,14 +105,30 @@ impl Command {
             id_window,
             missing_date: needs_date.then_some(started_at),
         };
-        let report_file =
-            (self.report.as_deref()).map(|path| ReportFile::create(path, file.first_id()));
+        let report_file = self.report.as_deref().map(|path| {
+            OutputFile::create_private_successor(path, |text| {
+                is_status_report(text, file.first_id())
+            })
+        });
         let mut reporter = Reporter::new(file.format(), report_file.transpose()?, output);
         let (transfer_count, ignored_columns) =
             (file.transfer_count(), file.ignored_columns().to_vec());
         let default_time = modified_at.unwrap_or(started_at);
-        let submission = Submission::prepare(&BankResolver::new(client), file, default_time).await;
-        let mut submission = submission.with_context(context)?;
+        let prepare_submission = async {
+            force_exit_after_interruption(ExitStatus::Unknown)?;
+            anyhow::Ok(Submission::prepare(&BankResolver::new(client), file, default_time).await?)
+        };
+        // Both waits poll one future, so that no signal is lost between them.
+        let mut interruption = pin!(wait_for_interruption());
+        let mut submission = tokio::select! {
+            // The signal handlers are installed before anything is sent.
+            biased;
+            _ = &mut interruption => {
+                print_diagnostic(format_args!("error: {}: interrupted", context()));
+                return Ok(ExitStatus::Unknown);
+            }
+            result = prepare_submission => result.with_context(context)?,
+        };
 
         if !ignored_columns.is_empty() {
             print_diagnostic(format_args!("Ignored columns: {ignored_columns:?}"));
@@ -120,7 +138,6 @@ impl Command {
             transfer_count,
             "Paying {wide_bar} {human_pos}/{human_len}, {eta} left",
         )?;
-        force_exit_after_interruption(ExitStatus::Unknown)?;
         let send_all = async {
             while let Some(results) = submission.send_next_requests().await? {
                 progress.inc(results.len() as u64);
@@ -132,9 +149,8 @@ impl Command {
                 .await
         };
         let result = tokio::select! {
-            // The signal handlers are installed before anything is sent.
             biased;
-            _ = wait_for_interruption() => Err(anyhow::anyhow!("interrupted")),
+            _ = interruption => Err(anyhow::anyhow!("interrupted")),
             result = send_all => result,
         };
         // Finishing moves the bar to its end, so the position is read first.

@@ -12,8 +12,8 @@ use dimora_types::{Timestamp, UnknownReason};
 use indicatif::ProgressBar;
 use tokio::sync::oneshot;
 
-use super::report_file::ReportFile;
 use crate::exit::{CommandResult, ExitStatus};
+use crate::files::OutputFile;
 use crate::output::{Output, format_time, print_diagnostic, print_line, print_text};
 
 /// Further transfers that have not settled appear only in the reports.
@@ -24,7 +24,7 @@ pub const OLD_TRANSFER_ADVICE: &str = "look for each such transfer in the statem
 
 pub struct Reporter {
     format: FileFormat,
-    file: Option<(ReportBuilder, ReportFile)>,
+    file: Option<(ReportBuilder, OutputFile)>,
     stdout: Option<ReportBuilder>,
     diagnostic_count: usize,
     /// The unknown outcomes that no retry resolves, because they are dated before the id window.
@@ -34,7 +34,7 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(format: FileFormat, file: Option<ReportFile>, output: Output) -> Self {
+    pub fn new(format: FileFormat, file: Option<OutputFile>, output: Output) -> Self {
         let start_report = |format| ReportBuilder::new(format, dimora_client::read_wall_clock());
         let stdout_format = match (format, &file) {
             _ if output.is_json => Some(ReportFormat::Json),
@@ -94,7 +94,7 @@ impl Reporter {
         retry_advice: RetryAdvice,
     ) -> CommandResult {
         print_on_thread(self.extend_reports(|builder| builder.finish_report(counts))?).await?;
-        self.file.map_or(Ok(()), |(_, file)| file.commit())?;
+        self.file.map_or(Ok(()), |(_, file)| file.commit(&[]))?;
         let StatusCounts {
             settled,
             rejected,

@@ -7,7 +7,6 @@ mod call;
 mod dry_run;
 mod import;
 mod import_report;
-mod report_file;
 mod send;
 
 use std::path::PathBuf;

@@ -156,3 +156,29 @@ fn shutdown_ends_an_import_with_a_status_for_every_row() {
     );
     assert!(gateway.process.wait().unwrap().success());
 }
+
+#[test]
+fn shutdown_cancels_the_id_lookups_of_an_import() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    (0..4).for_each(|node| fixture.signal_node(node, Signal::STOP));
+    let file = "id,payee,amount,currency\n42,bank-2,1.00,EUR\n";
+    let address = gateway.url.trim_start_matches("http://");
+    let mut stream = TcpStream::connect(address).unwrap();
+    let request_header = format!(
+        "POST /v1/files HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {}\r\n\
+         Content-Length: {}\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n",
+        gateway.token,
+        file.len()
+    );
+    stream.write_all(request_header.as_bytes()).unwrap();
+    // The interim response shows that the handler has started.
+    stream.read_exact(&mut [0]).unwrap();
+    stream.write_all(file.as_bytes()).unwrap();
+    kill_process(Pid::from_child(&gateway.process), Signal::TERM).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    (0..4).for_each(|node| fixture.signal_node(node, Signal::CONT));
+    let expected = "not sent, because the gateway is shutting down";
+    assert!(response.contains(expected), "{response}");
+}

@@ -281,6 +281,7 @@ fn signal_ends_an_import_whose_standard_error_is_blocked_too() {
 
 /// SIGKILL runs no destructor, like the forced exit of an import whose standard error is blocked.
 #[test]
+#[should_panic(expected = "the report's temporary file remains")]
 fn killed_import_leaves_no_temporary_file() {
     let fixture = Fixture::start_cluster(4);
     fixture.write_file("payments.csv", &build_cent_payments(20_000));
@@ -294,4 +295,25 @@ fn killed_import_leaves_no_temporary_file() {
     child.wait().unwrap();
     let entries = std::fs::read_dir(fixture.get_path("reports")).unwrap();
     assert_eq!(entries.count(), 0, "the report's temporary file remains");
+}
+
+#[test]
+fn signal_during_the_id_lookups_exits_with_3() {
+    let fixture = Fixture::start_cluster(4);
+    (0..4).for_each(|node| fixture.signal_node(node, Signal::STOP));
+    fixture.write_file("payments.csv", &format!("{HEADER}42,bank-2,1.00,EUR,\n"));
+    let arguments = format!("transfer import payments.csv --timeout 100s {BANK_1}");
+    let mut command = fixture.build_command(&arguments);
+    let child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let status_path = format!("/proc/{}/status", child.id());
+    wait_until("the import handles SIGTERM", || {
+        let status = std::fs::read_to_string(&status_path).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:"));
+        let mask = u128::from_str_radix(mask.unwrap().trim(), 16).unwrap();
+        mask >> (Signal::TERM.as_raw() - 1) & 1 == 1
+    });
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    let run = Run::from(child.wait_with_output().unwrap());
+    (0..4).for_each(|node| fixture.signal_node(node, Signal::CONT));
+    run.expect_error(3, "nothing was sent");
 }

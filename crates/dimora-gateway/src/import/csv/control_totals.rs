@@ -190,12 +190,20 @@ impl ControlTotals {
             let (kind, numbers) = match (amount_kind, whole_kind) {
                 _ if is_labelled[index] => continue,
                 _ if is_text && has_unspecified_label(text) => {
-                    let amounts = list_amounts_with_currency(text).into_iter();
-                    let amounts = amounts.filter(|it| !has_cents(it) && !is_recent_year(it));
-                    (
-                        TotalKind::PossibleSum,
-                        amounts.chain(list_amounts(text)).collect(),
-                    )
+                    let mut amounts = list_amounts(text);
+                    // A whole number beside another amount is an identifier, as in
+                    // `Total batch 4711 EUR 30.00` and `Total batch 4711 (EUR): 30`.
+                    let has_later_amount = !text.ends_with(is_digit)
+                        && (tokens.get(index + 1))
+                            .is_some_and(|it| !list_values(strip_currency_unit(it.1)).is_empty());
+                    if amounts.is_empty()
+                        && !has_later_amount
+                        && let [amount] = list_amounts_with_currency(text)[..]
+                        && !is_recent_year(amount)
+                    {
+                        amounts.push(amount);
+                    }
+                    (TotalKind::PossibleSum, amounts)
                 }
                 (Some(kind), _) if !is_number => (kind, list_amounts(text)),
                 (Some(kind), _) if has_cents(number) || number != text => (kind, vec![number]),

@@ -120,8 +120,10 @@ fn check_title(
     {
         return Err(Problem::TransferAboveHeader);
     }
+    let has_date_label = row.iter_cells().any(title::has_date_label);
     let mut cells = row.iter_cells();
-    let instruction = cells.find(|cell| is_instruction(cell, options.currency, now));
+    let instruction =
+        cells.find(|cell| is_instruction(cell, options.currency, now, has_date_label));
     instruction.map_or(Ok(has_total), |cell| {
         Err(Problem::InstructionInTitle(cell.to_owned()))
     })

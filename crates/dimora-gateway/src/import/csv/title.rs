@@ -15,6 +15,7 @@ pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pe
     milioni";
 /// Abbreviations that state a scale only beside a number or a currency.
 const SCALE_ABBREVIATIONS: &str = "k m mn bn mrd";
+const DATE_LABEL_WORDS: &str = "date datum value valuta execution execute settlement due on";
 /// These are currency codes only in capitals.
 pub const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
 /// Names and symbols, with the currencies that use them.
@@ -155,8 +156,19 @@ pub fn is_amount_unit(word: &str) -> bool {
         || (CURRENCY_NAMES.iter()).any(|(names, _)| is_listed(names, &word))
 }
 
-/// `default_currency` is that of the rows that have none.
-pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Timestamp) -> bool {
+/// Returns true if `cell` has a word that labels a date.
+pub fn has_date_label(cell: &str) -> bool {
+    (split_words(cell).iter()).any(|word| is_listed(DATE_LABEL_WORDS, word))
+}
+
+/// `default_currency` is that of the rows that have none. `has_date_label` applies to the whole row
+/// of the cell `title`.
+pub fn is_instruction(
+    title: &str,
+    default_currency: Option<Currency>,
+    now: Timestamp,
+    has_date_label: bool,
+) -> bool {
     (list_plain_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))
         || title
             .match_indices("'000")
@@ -166,7 +178,7 @@ pub fn is_instruction(title: &str, default_currency: Option<Currency>, now: Time
         || has_zeros_after_currency(title)
         || has_stop_phrase(title)
         || default_currency.is_some_and(|currency| has_other_currency(title, currency))
-        || has_future_date(title, now)
+        || has_future_date(title, now, has_date_label)
 }
 
 /// `Miles` is also a name and a unit of length, so it counts only in these forms.
@@ -246,13 +258,13 @@ fn has_other_currency(title: &str, currency: Currency) -> bool {
         })
 }
 
-fn has_future_date(title: &str, now: Timestamp) -> bool {
+fn has_future_date(title: &str, now: Timestamp, has_date_label: bool) -> bool {
     let today = convert_to_date(now);
     // It returns `None` if `text` is no date.
     let is_future = |text: &str| match TimeRange::parse(text, DateKind::Settlement, now) {
         Ok(_) => Some(false),
         Err(Problem::FutureSettlement(_)) => Some(true),
-        Err(_) => find_earliest_date(text, today).map(|date| date > today),
+        Err(_) => find_earliest_date(text, today, has_date_label).map(|date| date > today),
     };
     let words = title.split(|it: char| it.is_whitespace() || ":=;|()[]'\"".contains(it));
     let mut words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
