@@ -53,6 +53,15 @@ pub struct StatementReader {
     balance: Option<Balance>,
 }
 
+/// Where a search by time continues after a pruned entry that is not known to be before that time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SearchSide {
+    /// Pruning takes the oldest entries, so this is tried first.
+    Later,
+    /// Damage can take entries that follow stored ones.
+    Earlier,
+}
+
 impl Client {
     /// Starts a statement that reflects every transfer that has a receipt by now.
     pub async fn open_statement(&self, currency: Currency) -> Result<StatementReader, ClientError> {
@@ -140,10 +149,16 @@ impl StatementReader {
         if lag > MAX_LEDGER_TIME_LAG && falls.as_slice().iter().any(is_disputed) {
             return Err(ClientError::SlowLedgerTime { lag });
         }
-        match self.search_entries(&falls, time).await {
-            Err(error) => Err(self.complete_pruning_error(&falls, error).await),
-            count => count,
-        }
+        let error = match self.search_entries(&falls, time, SearchSide::Later).await {
+            Err(error) if error.is_pruned() => error,
+            count => return count,
+        };
+        let error = match self.search_entries(&falls, time, SearchSide::Earlier).await {
+            Ok(count) => return Ok(count),
+            Err(earlier_error @ ClientError::PeriodPruned { .. }) => earlier_error,
+            Err(_) => error,
+        };
+        Err(self.complete_pruning_error(&falls, error).await)
     }
 
     /// Returns the error for a page that has failed with [`Refusal::Pruned`]. If the nodes can tell
@@ -174,10 +189,15 @@ impl StatementReader {
         Ok(falls.await?.value)
     }
 
-    async fn search_entries(&self, falls: &TimeFalls, time: Timestamp) -> Result<u64, ClientError> {
+    async fn search_entries(
+        &self,
+        falls: &TimeFalls,
+        time: Timestamp,
+        side: SearchSide,
+    ) -> Result<u64, ClientError> {
         let entry_count = self.account.entry_count;
         let (mut low, mut high) = (0, entry_count);
-        let mut is_last_pruned = false;
+        let (mut is_last_pruned, mut is_next_pruned) = (false, false);
         while low < high {
             // Most periods end after the last entry.
             let middle = match (low, high) == (0, entry_count) {
@@ -189,11 +209,19 @@ impl StatementReader {
                 Err(ClientError::Refused(Refusal::Pruned)) => None,
                 Err(error) => return Err(error),
             };
-            if entry_time.is_none_or(|entry_time| entry_time < time) {
+            let is_before = match entry_time {
+                Some(entry_time) => entry_time < time,
+                None => side == SearchSide::Later || self.is_known_before(middle, time).await?,
+            };
+            if is_before {
                 (low, is_last_pruned) = (middle + 1, entry_time.is_none());
             } else {
-                high = middle;
+                (high, is_next_pruned) = (middle, entry_time.is_none());
             }
+        }
+        if is_next_pruned {
+            self.check_pruned_entry(high + 1, time).await?;
+            return Err(ClientError::Refused(Refusal::Pruned));
         }
         // The search has assumed that each pruned entry is earlier, and the last one decides that.
         if is_last_pruned {
@@ -229,11 +257,19 @@ impl StatementReader {
         if !result.as_ref().is_err_and(ClientError::is_pruned) {
             return result;
         }
+        match self.is_known_before(index, time).await? {
+            true => result,
+            false => self.fetch_entries(index..index + 1).await,
+        }
+    }
+
+    /// Returns true if f+1 nodes know that the entry at `index` is before `time`.
+    async fn is_known_before(&self, index: u64, time: Timestamp) -> Result<bool, ClientError> {
+        let (client, currency) = (&self.client, self.account.currency);
         let check = client.check_entry_before(currency, index + 1, time, Duration::ZERO);
         match check.await {
-            Ok(()) => result,
-            Err(error) if error.is_pruned() => self.fetch_entries(index..index + 1).await,
-            Err(error) => Err(error),
+            Err(error) if error.is_pruned() => Ok(false),
+            result => result.map(|()| true),
         }
     }
 
@@ -248,8 +284,12 @@ impl StatementReader {
             return error;
         };
         let find_last_sequence = async {
-            let end = self.search_entries(falls, oldest_time);
-            self.find_readable_start(last_sequence..end.await?).await
+            let search = |side| self.search_entries(falls, oldest_time, side);
+            let end = match search(SearchSide::Later).await {
+                Err(error) if error.is_pruned() => search(SearchSide::Earlier).await.or(Err(error)),
+                end => end,
+            };
+            self.find_readable_start(last_sequence..end?).await
         };
         match find_last_sequence.await {
             Ok(last_sequence) => ClientError::PeriodPruned {
@@ -302,15 +342,19 @@ impl StatementReader {
         self.accept_page(entries)
     }
 
-    /// Reads as many entries as one query returns. The statement must not be finished.
+    /// Reads as many entries as one query returns. The statement must not be finished. It fails with
+    /// [`Refusal::Pruned`] only if the very next entry is pruned.
     pub(crate) async fn read_short_page(&mut self) -> Result<StatementPage, ClientError> {
-        let (currency, range) = (
-            self.account.currency,
-            self.position..self.account.entry_count,
-        );
-        let entries = (self.client).fetch_first_entries(currency, range, PruningQuorum::Conclusive);
-        let entries = entries.await?;
-        self.accept_page(entries)
+        let (client, currency) = (&self.client, self.account.currency);
+        let mut count = (self.account.entry_count - self.position).min(MAX_PAGE_ENTRY_COUNT as u64);
+        loop {
+            let range = self.position..self.position + count;
+            let entries = client.fetch_first_entries(currency, range, PruningQuorum::Conclusive);
+            match entries.await {
+                Err(ClientError::Refused(Refusal::Pruned)) if count > 1 => count /= 2,
+                entries => return self.accept_page(entries?),
+            }
+        }
     }
 
     /// Checks the balances of the next `entries`, and moves past them.

@@ -117,3 +117,21 @@ async fn feed_reports_the_cursor_after_debits_and_names_the_lowest_usable_one() 
     assert!(matches!(error, ClientError::CursorPruned { .. }), "{error}");
     assert!(error.to_string().contains("`EUR:2`"), "{error}");
 }
+
+#[tokio::test]
+async fn feed_delivers_every_stored_credit_before_lost_entries() {
+    let mock = MockCluster::start().await;
+    let transfers = (1..=40).map(|id| create_transfer(id, 2, 1)).collect();
+    let payer = mock.create_client(1);
+    payer.send_transfers(transfers).await.unwrap();
+    (0..4).for_each(|index| mock.set_lie(index, Lie::LostHistory(18, 25)));
+    let mut feed = mock.create_client(2).watch_credits(Cursor::default());
+    for sequence in 1..18 {
+        assert_eq!(feed.read_credit().await.unwrap().entry.sequence, sequence);
+    }
+    let error = feed.read_credit().await.unwrap_err();
+    let ClientError::CursorPruned { last_sequence, .. } = error else {
+        panic!("{error}");
+    };
+    assert_eq!(last_sequence, 25);
+}

@@ -219,3 +219,34 @@ async fn pruning_error_skips_no_entry_of_an_oldest_block_with_several_pages() {
         }
     }
 }
+
+#[tokio::test]
+async fn search_finds_every_stored_entry_around_lost_ones() {
+    let (mock, statement, times) = start_with_entries().await;
+    (0..4).for_each(|index| mock.set_lie(index, Lie::LostHistory(18, 25)));
+    for (index, time) in (0..).zip(times) {
+        // Entry 26 bounds the lost ones, so they may have its time.
+        match (index, statement.count_entries_before(time).await) {
+            (17..=25, Err(ClientError::PeriodPruned { last_sequence, .. })) => {
+                assert_eq!(last_sequence, 25);
+            }
+            (..17 | 26.., Ok(count)) => assert_eq!(count, index),
+            (_, result) => panic!("index {index}: {result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "last_sequence 25 skips stored entries")]
+async fn pruning_error_skips_no_stored_entry_between_two_losses() {
+    let (mock, statement, times) = start_with_entries().await;
+    (0..4).for_each(|index| mock.set_lie(index, Lie::LateBound));
+    let error = statement.count_entries_before(times[0]).await.unwrap_err();
+    let ClientError::PeriodPruned { last_sequence, .. } = error else {
+        panic!("{error}");
+    };
+    assert!(
+        last_sequence == 10,
+        "last_sequence {last_sequence} skips stored entries"
+    );
+}

@@ -57,6 +57,10 @@ pub enum Lie {
     PrunedHistory(u64),
     /// No lie, but the node was restored from a snapshot, and has neither the entries nor their times.
     RestoredHistory,
+    /// No lie, but the node has lost the entries from the first sequence number to the second for good.
+    LostHistory(u64, u64),
+    /// No lie, but the node lacks entries 1 to 10 and 20 to 25, and bounds them all by entry 26.
+    LateBound,
 }
 
 struct State {
@@ -566,6 +570,8 @@ impl MockCluster {
         }
         let sequence = match state.lies[node.index()] {
             Some(Lie::PrunedHistory(last)) if is_pruned(sequence, last) => last + 1,
+            Some(Lie::LateBound) if has_late_bound(sequence) => 26,
+            Some(Lie::LostHistory(first, last)) if (first..=last).contains(&sequence) => last + 1,
             Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
             _ => sequence,
         };
@@ -589,6 +595,14 @@ impl MockCluster {
             Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
             Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
             Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
+            Some(Lie::LateBound) if entries.iter().any(|it| has_late_bound(it.sequence)) => {
+                return Err(Refusal::Pruned);
+            }
+            Some(Lie::LostHistory(first, last))
+                if (entries.iter()).any(|it| (first..=last).contains(&it.sequence)) =>
+            {
+                return Err(Refusal::Pruned);
+            }
             Some(Lie::LaggingHistory) => return Err(Refusal::NotReady),
             Some(Lie::DamagedHistory(last)) if range.first_sequence <= last => {
                 return Err(Refusal::NotReady);
@@ -604,6 +618,10 @@ impl MockCluster {
         }
         Ok(Answer::History(entries))
     }
+}
+
+fn has_late_bound(sequence: u64) -> bool {
+    matches!(sequence, 1..=10 | 20..=25)
 }
 
 fn is_pruned(sequence: u64, last_sequence: u64) -> bool {
