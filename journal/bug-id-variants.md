@@ -14,5 +14,6 @@
 - **Sixth find**, by a model: `JAN-1` became `01/01/27`. Its origins depend on the language, so they are not looked up. Instead an unquoted CSV id that is a date of three two-digit parts with `/` or `.` is refused (`unquoted_id_in_the_short_date_format_of_a_spreadsheet_is_refused`, `id_that_a_spreadsheet_has_completed_to_a_date_is_not_paid_again`). The cost: a true id of that form needs quotes, which keep its derived id. Three ids in `file_whose_ids_have_become_dates_is_not_paid_again` are now quoted, so that they still reach the lookup.
 - **Seventh find**, by a model: the only sampled row had been rejected, so its other spelling did not count, and the other 49 rows were paid again. The lookup of 250 ids covers that file. In a larger one, a rejection with the row's payee or amount now refuses the file too (`file_that_has_lost_its_zeros_is_not_paid_again_after_its_first_row_was_rejected`). The cost: over 250 rejected rows cannot be sent again under ids that differ only in their zeros.
 - **Dates with hyphens or a long year.** `2027-01-01` and `27-01-01` are ordinary ids and cannot be refused. A date within a year of the current one is now looked up with the English name of its month, at up to 16 more reads for each date that it can mean (`id_that_has_become_a_date_with_a_long_year_is_not_paid_again`).
-- **Still open:** a few changed ids among more than 250 (`single_row_that_has_lost_its_zeros_is_found_in_a_large_file`); a month's name in another language or spelling that is saved in quotes, with hyphens or with a four-digit year (`id_with_a_german_month_that_has_become_a_date_is_not_paid_again`); and a changed id in XML, JSON or `transfer send`. A new `MsgId` without a UETR stays a new payment, as the guide defines it: standing orders repeat all other identifiers.
+- **Sorted files**, found by a model: an import of 600,000 rows was interrupted after 1,000. The file then lost its zeros and was sorted by amount, and in 2 of 9 runs those rows were paid again. The lowest and the highest numeric id are now sampled, at 38 more reads, which covers a file that was in the order of its ids (`partly_paid_file_that_has_lost_its_zeros_and_its_order_is_not_paid_again`). The expected failure below now uses the id 1001, since 1999 is found.
+- **Still open:** spellings that are not looked up, such as `17.20` after `17.2`, or `2027-01-05` after `1/5/2027` or `27-01-05`; changed ids outside the sample of a file with more than 250 (`single_row_that_has_lost_its_zeros_is_found_in_a_large_file`); a month's name in another language or spelling that is saved in quotes, with hyphens or with a four-digit year (`id_with_a_german_month_that_has_become_a_date_is_not_paid_again`); and a changed id in XML, JSON or `transfer send`. A new `MsgId` without a UETR stays a new payment, as the guide defines it: standing orders repeat all other identifiers.
 - **Tests:** `id_variants::file_that_has_lost_its_leading_zeros_is_not_paid_again`, `file_whose_ids_have_become_dates_is_not_paid_again`, `file_is_not_paid_again_in_another_encoding`.

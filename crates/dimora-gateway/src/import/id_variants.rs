@@ -43,6 +43,9 @@ pub(super) struct SampleRows {
     numeric_rows: Vec<Instruction>,
     /// Likewise, each has fewer decimals.
     decimal_rows: Vec<Instruction>,
+    /// One of these was sent first if the file was in the order of its ids before it was sorted.
+    lowest_numeric: Option<(u128, Instruction)>,
+    highest_numeric: Option<(u128, Instruction)>,
     /// A spreadsheet can change a local date and leave an ISO date as it is.
     first_iso_date: Option<Instruction>,
     first_local_date: Option<Instruction>,
@@ -80,6 +83,13 @@ impl SampleRows {
         };
         if is_numeric(text) {
             push_if_shorter(&mut self.numeric_rows, row, |id| Some(id.len()));
+            let value = text.parse().unwrap_or_default();
+            if self.lowest_numeric.as_ref().is_none_or(|it| value < it.0) {
+                self.lowest_numeric = Some((value, row.clone()));
+            }
+            if self.highest_numeric.as_ref().is_none_or(|it| value > it.0) {
+                self.highest_numeric = Some((value, row.clone()));
+            }
         } else if count_decimals(text).is_some() {
             push_if_shorter(&mut self.decimal_rows, row, count_decimals);
         } else if first_date.is_none() && !list_date_origins(text).is_empty() {
@@ -98,6 +108,8 @@ impl SampleRows {
     ) -> io::Result<Vec<Sample>> {
         let rows = self.numeric_rows.into_iter().chain(self.decimal_rows);
         let others = [
+            self.lowest_numeric.map(|(_, row)| row),
+            self.highest_numeric.map(|(_, row)| row),
             self.first_iso_date,
             self.first_local_date,
             self.first_non_ascii,

@@ -228,11 +228,23 @@ fn file_that_has_lost_its_zeros_is_not_paid_again_after_its_first_row_was_reject
     assert_eq!(fixture.get_balance(2), "1000001.00");
 }
 
-/// The id 1999 is not in the sample of this file.
+/// The first run had its ids in ascending or descending order, and ended after one row.
+#[test]
+fn partly_paid_file_that_has_lost_its_zeros_and_its_order_is_not_paid_again() {
+    for paid_id in ["01001", "01999"] {
+        let fixture = Fixture::start_cluster(4);
+        import_rows(&fixture, &[(paid_id, 1)]).expect_code(0);
+        let ids: Vec<_> = ((1500..2000).chain(1001..1500).map(|id| id.to_string())).collect();
+        let rows: Vec<_> = ids.iter().map(|id| (id.as_str(), 1)).collect();
+        import_rows(&fixture, &rows).expect_error(2, &format!("{paid_id:?} has paid"));
+    }
+}
+
+/// The id 1001 is not in the sample of this file.
 #[test]
 #[should_panic(expected = "a row outside the sample was paid again")]
 fn single_row_that_has_lost_its_zeros_is_found_in_a_large_file() {
-    let run = import_large_repeat(1999..2000);
+    let run = import_large_repeat(1001..1002);
     assert!(run.code != 0, "a row outside the sample was paid again");
 }
 
