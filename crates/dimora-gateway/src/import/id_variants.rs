@@ -221,6 +221,11 @@ fn list_date_origins(text: &str) -> Vec<String> {
                     }
                 }
             }
+            // A spreadsheet adds the century to `27-01-05`.
+            if !origins.is_empty() && first.len() == 4 {
+                let short_year = first.strip_prefix("20");
+                origins.extend(short_year.map(|year| format!("{year}-{second}-{third}")));
+            }
             // Day and month keep their order, since `1/02/2027` and `2/01/2027` can be two invoices.
             if !origins.is_empty()
                 && let (Some(first), Some(second), Some(year)) =
@@ -269,11 +274,15 @@ fn list_month_name_origins(month_name: &str, day: i8) -> impl Iterator<Item = St
     })
 }
 
-/// Returns `text` with each other number of zeros, as it was before it became a date, or
-/// with its bytes in each other encoding.
+/// Returns `text` with each other number of zeros or a plus sign, as it was before it became a date
+/// or a time, or with its bytes in each other encoding.
 fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<String> {
     let mut variants = BTreeSet::from_iter(list_date_origins(text));
+    // A spreadsheet adds the seconds to `10:30`.
+    let without_seconds = text.strip_suffix(":00").filter(|it| it.contains(':'));
+    variants.extend(without_seconds.map(str::to_owned));
     if is_numeric(text) {
+        variants.insert(format!("+{text}"));
         let digits = text.trim_start_matches('0');
         variants.extend((1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}")));
     } else if count_decimals(text).is_some() {

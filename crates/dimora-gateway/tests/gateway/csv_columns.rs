@@ -321,6 +321,20 @@ fn short_future_date_without_a_label_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "a title is not obeyed")]
+fn title_with_a_version_that_resembles_a_future_date_is_accepted() {
+    let year = (jiff::Zoned::now().in_tz("UTC").unwrap().year() + 1) % 100;
+    let file = format!("Export version 4.2.{year}\nid,payee,amount\nA,b,7.00\n");
+    import_in_euros(&file).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a title is not obeyed")]
+fn title_with_an_initial_that_resembles_a_scale_is_accepted() {
+    import_in_euros("Prepared by M (EUR)\nid,payee,amount\nA,b,7.00\n").unwrap();
+}
+
+#[test]
 fn identifier_beside_the_currency_of_a_total_is_not_compared() {
     let build_file = |title: &str| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\n");
     for title in [

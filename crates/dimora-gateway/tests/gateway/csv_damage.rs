@@ -638,6 +638,13 @@ fn joined_rows_whose_second_payee_is_in_a_name_column_are_refused() {
     );
 }
 
+/// The row is also `1,2,10.0` and `0,2,4100` without their line end.
+#[test]
+#[should_panic(expected = "the row can also be read as two rows")]
+fn row_whose_numeric_reference_equals_a_member_id_is_accepted() {
+    import_in_euros("id,payee,amount,reference,cost centre\n1,2,10.00,2,4100\n").unwrap();
+}
+
 #[test]
 fn stray_quotes_around_a_short_row_with_a_member_id_are_refused() {
     for input in [

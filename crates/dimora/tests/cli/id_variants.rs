@@ -164,6 +164,49 @@ fn file_whose_ids_have_become_dates_is_not_paid_again() {
     assert_eq!(fixture.get_balance(2), "1000046.00");
 }
 
+/// Imports each original id and then its saved form. Returns the original ids that were paid twice.
+fn list_ids_paid_twice<'a>(id_pairs: &[(&'a str, &str)]) -> Vec<&'a str> {
+    let fixture = Fixture::start_cluster(4);
+    let mut repeated_ids = Vec::new();
+    for (amount, &(original, saved)) in (1..).zip(id_pairs) {
+        import_rows(&fixture, &[(original, amount)]).expect_code(0);
+        let run = import_rows(&fixture, &[(saved, amount)]);
+        match run.code {
+            0 => repeated_ids.push(original),
+            _ => run.expect_error(2, &format!("{original:?} has paid")),
+        }
+    }
+    repeated_ids
+}
+
+#[test]
+fn id_that_has_lost_its_plus_sign_or_gained_a_century_or_seconds_is_not_paid_again() {
+    let repeated_ids = list_ids_paid_twice(&[
+        ("+4711", "4711"),
+        ("27-01-05", "2027-01-05"),
+        ("2027-01-07 10:30", "2027-01-07 10:30:00"),
+        ("2027-01-07T10:30", "2027-01-07T10:30:00"),
+        ("10:30", "10:30:00"),
+    ]);
+    assert!(repeated_ids.is_empty(), "paid twice: {repeated_ids:?}");
+}
+
+#[test]
+#[should_panic(expected = "7 ids were paid twice")]
+fn id_in_a_spelling_that_is_not_looked_up_is_not_paid_again() {
+    let repeated_ids = list_ids_paid_twice(&[
+        ("17.2", "17.20"),
+        ("1/5/2027", "2027-01-05"),
+        ("2027-01-08 09:30:00", "1/8/2027 9:30"),
+        ("1E5", "100000"),
+        ("-0042", "-42"),
+        ("0000000000000000004711", "4711"),
+        ("2027010900001234", "2027010900001230"),
+    ]);
+    let count = repeated_ids.len();
+    assert!(count == 0, "{count} ids were paid twice: {repeated_ids:?}");
+}
+
 #[test]
 fn file_is_not_paid_again_in_another_encoding() {
     let fixture = Fixture::start_cluster(4);
