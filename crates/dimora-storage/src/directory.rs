@@ -199,14 +199,20 @@ impl DataDirectory {
     }
 
     pub fn copy_file_as(&self, source: &RecordFile, name: &str) -> Result<u64> {
+        let target = self.create_copy(source, name)?;
+        self.publish_file(&target)?;
+        target.get_size()
+    }
+
+    /// Writes a synced copy of `source`, which has a temporary name until [`Self::publish_file`].
+    pub fn create_copy(&self, source: &RecordFile, name: &str) -> Result<RecordFile> {
         let (size, target) = (source.get_size()?, self.create_file(name)?);
         for offset in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
             let length = COPY_CHUNK_BYTES.min(size - offset) as usize;
             target.write_at(offset, &source.read_bytes(offset, length)?)?;
             target.sync()?;
         }
-        self.publish_file(&target)?;
-        Ok(size)
+        Ok(target)
     }
 
     /// Renames a file durably.

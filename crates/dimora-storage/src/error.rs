@@ -183,6 +183,10 @@ impl StorageError {
         matches!(self, Self::Io { cause, .. } if is_space_error(cause))
     }
 
+    pub(crate) fn is_read_only(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == std::io::ErrorKind::ReadOnlyFilesystem)
+    }
+
     /// Adds to an I/O error that its file is in the archive.
     pub(crate) fn blame_archive(mut self) -> Self {
         if let Self::Io { file, .. } = &mut self {

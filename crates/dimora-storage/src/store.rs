@@ -46,10 +46,11 @@ impl Store {
         let mut log = LogReader::open(directory.clone(), options.archive.clone())?;
         log.exclude_unchecked_segments()?;
         let log = Arc::new(log);
-        for directory in log.list_directories() {
-            directory.remove_temporary_files()?;
-            // A process that crashed may have renamed a file without syncing the directory.
-            directory.sync()?;
+        clean_directory(&log.directory)?;
+        if let Some(Err(error)) = log.archive.as_ref().map(clean_directory)
+            && !error.is_read_only()
+        {
+            return Err(error.blame_archive());
         }
         directory.with_prefix(REBUILD_PREFIX).remove_all_files()?;
         let headers = Arc::new(HeaderStore::open(directory.clone())?);
@@ -100,6 +101,12 @@ impl Store {
     }
 }
 
+fn clean_directory(directory: &DataDirectory) -> Result<()> {
+    directory.remove_temporary_files()?;
+    // A process that crashed may have renamed a file without syncing the directory.
+    directory.sync()
+}
+
 /// Checks that the directories are the owner's, restores a copy, and writes the owner's name.
 fn claim_directories(
     directory: &DataDirectory,
@@ -123,6 +130,7 @@ fn claim_directories(
         log.activate_last_segment()?;
         let ledger = read_checked_ledger(&log, cluster)?;
         if let Some(owner) = owner {
+            log.exclude_segments_before_archived()?;
             // The recovery will read the blocks in between from the archive.
             if ledger.height() + 1 < log.get_first_height() {
                 log = LogReader::open(committed.clone(), options.archive.clone())?;
@@ -165,8 +173,8 @@ fn name_directories<'a>(
     for (directory, purpose) in directories.zip([Purpose::Data, Purpose::Archive]) {
         match (write_identity(directory, purpose, cluster, owner), purpose) {
             // Only the node number of an archive's claim is checked, and the archiver adds a missing one.
-            (Err(error), Purpose::Archive) if error.is_out_of_space() => {
-                tracing::warn!(%error, "the archive is full, so its identity is not updated");
+            (Err(error), Purpose::Archive) if error.is_out_of_space() || error.is_read_only() => {
+                tracing::warn!(%error, "the archive is full or read-only, so its identity is not updated");
             }
             (result, Purpose::Archive) => result.map_err(StorageError::blame_archive)?,
             (result, Purpose::Data) => result?,

@@ -27,6 +27,7 @@ pub(super) struct PreviousDirectory {
 impl PreviousDirectory {
     pub fn open(directory: DataDirectory) -> Result<Self> {
         let log = LogReader::open(directory, None)?;
+        log.exclude_segments_before_archived()?;
         let last_segment = log.activate_last_segment()?;
         let sequences = last_segment.as_ref().map(|scan| scan.sequences);
         let journal = Journal::read(&log.directory, sequences.unwrap_or_default(), false);

@@ -119,6 +119,7 @@ pub(crate) fn restore_in_place(
         .iter()
         .rfind(|it| **it <= report.last_height + 1);
     let is_superseded = |name: &String| match SEGMENT_NAMES.parse_name(name) {
+        Some(height) if height < report.first_height => false,
         Some(height) => report.cut_block_count == 0 || Some(&height) < last_kept,
         None if name == MANIFEST_NAME || name.starts_with(IDENTITY_NAME) => true,
         None => report.checkpoint_height == 0 && !name.starts_with(crate::journal::JOURNAL_NAME),
@@ -145,6 +146,7 @@ fn build_directory(
     let previous = previous.map(|disk| PreviousDirectory::open(target.with_disk(disk)));
     let previous = previous.transpose()?;
     let log = LogReader::open(source.clone(), None)?;
+    log.exclude_segments_before_archived()?;
     let first_height = log.get_first_height();
     let mut state = match StoredState::read(source, cluster) {
         _ if first_height == 1 && options.checks_every_block => None,

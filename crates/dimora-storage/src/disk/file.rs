@@ -61,6 +61,17 @@ impl FileDisk {
     }
 }
 
+/// A file system that has become read-only still serves reads.
+fn open_with_read_only_fallback<T>(
+    open: impl Fn(OFlags) -> io::Result<T>,
+    flags: OFlags,
+) -> io::Result<T> {
+    open(flags).or_else(|error| match error.kind() {
+        io::ErrorKind::ReadOnlyFilesystem => open(OFlags::RDONLY),
+        _ => Err(error),
+    })
+}
+
 fn create_directory(directory: &Path) -> io::Result<()> {
     let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else {
         return Ok(());
@@ -105,7 +116,8 @@ impl Disk for FileDisk {
         } else {
             OFlags::RDONLY
         };
-        Ok(Arc::new(self.open_with(name, flags)?))
+        let open = |flags| self.open_with(name, flags);
+        Ok(Arc::new(open_with_read_only_fallback(open, flags)?))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -200,5 +212,23 @@ impl DiskFile for File {
     #[cfg(target_os = "linux")]
     fn disable_read_ahead(&self) {
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_read_only_file_system_is_opened_without_write_access() {
+        let open_file = |kind: io::ErrorKind| {
+            let open = |flags| match flags == OFlags::RDONLY {
+                true => Ok(()),
+                false => Err(kind.into()),
+            };
+            open_with_read_only_fallback(open, OFlags::RDWR)
+        };
+        open_file(io::ErrorKind::ReadOnlyFilesystem).unwrap();
+        open_file(io::ErrorKind::PermissionDenied).unwrap_err();
     }
 }

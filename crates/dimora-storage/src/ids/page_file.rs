@@ -67,11 +67,16 @@ impl PageFile {
         self.pages.start
     }
 
-    /// Returns the handle for further pages. If the file has been deleted, that is a new copy of it, since
-    /// a start needs the name. After a failed copy it is the old handle, which still works.
+    /// Returns the handle for further pages. If the file has been deleted, or replaced by a shorter copy, that
+    /// is a new copy of it, since a start needs the name.
+    /// After a failed copy it is the old handle, which still works.
     pub(super) fn restore_if_deleted(&self, directory: &DataDirectory) -> Result<RecordFile> {
         let name = &self.file.name;
-        if directory.contains_file(name)? {
+        let is_stored = || -> Result<bool> {
+            let size_bytes = self.file.get_size()?;
+            Ok(directory.contains_file(name)? && directory.measure_file(name)? >= size_bytes)
+        };
+        if is_stored()? {
             return Ok(self.file.clone());
         }
         tracing::warn!(name, "a file of the id log is deleted; writing it again");
@@ -79,7 +84,7 @@ impl PageFile {
             .and_then(|()| directory.copy_file(&self.file));
         match copy {
             Ok(_) => directory.repair_header(&self.file),
-            Err(error) if !directory.contains_file(name)? => {
+            Err(error) if !is_stored()? => {
                 tracing::warn!(name, %error, "the file of the id log stays deleted");
                 directory.remove_temporary_file(name)?;
                 Ok(self.file.clone())

@@ -175,7 +175,7 @@ impl PageFlush {
             let Range { start, end } = generation.pages;
             let existing = self.files.iter().find(|it| it.pages.start == start);
             let file = match existing {
-                Some(existing) => existing.restore_if_deleted(directory)?,
+                Some(existing) => existing.file.clone(),
                 None => directory.create_file(&PAGE_FILE_NAMES.format_name(start))?,
             };
             let (file, buffer) = (PageFile::new(file, generation), &self.buffer);
@@ -188,7 +188,14 @@ impl PageFlush {
                     None => directory.publish_file(&file.file)?,
                 }
             }
-            Ok(file)
+            // Only after the write is a copy that has replaced the file shorter.
+            match existing {
+                Some(_) => Ok(PageFile::new(
+                    file.restore_if_deleted(directory)?,
+                    generation,
+                )),
+                None => Ok(file),
+            }
         };
         self.generations.iter().map(write_file).collect()
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use dimora_types::Height;
 
-use super::SEGMENT_NAMES;
+use super::{LogReader, SEGMENT_NAMES};
 use crate::directory::{COPY_SUFFIX, DataDirectory};
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::RecordFile;
@@ -107,5 +107,27 @@ impl ArchiveList {
             .insert(first_height, read_fingerprint(file)?);
         self.unchecked_heights.remove(&first_height);
         Ok(self.fingerprints.clone())
+    }
+}
+
+impl LogReader {
+    /// For a log that is opened without its archive: leaves out the segments that precede archived
+    /// blocks, so that the rest is contiguous. A repair writes such segments while the archive is full.
+    pub fn exclude_segments_before_archived(&self) -> Result<()> {
+        let heights = self.list_segments();
+        let listed = read_list(&self.directory)?;
+        for pair in heights.windows(2).rev() {
+            if listed.range(pair[0] + 1..pair[1]).next().is_none() {
+                continue;
+            }
+            // The list may be outdated, and damage must not pass for archived blocks.
+            let scan = tolerate_damage(self.scan_segment(pair[0]))?;
+            if scan.is_some_and(|it| it.check_sealed().is_ok() && it.last_height() + 1 < pair[1]) {
+                let earlier_heights = heights.iter().take_while(|it| **it < pair[1]);
+                earlier_heights.for_each(|height| self.forget_segment(*height));
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -73,6 +73,8 @@ pub struct Maintenance {
     unreadable_heights: BTreeSet<Height>,
     /// The last move of a segment to the archive has ended with an error.
     has_move_failed: bool,
+    /// The last measurement that has succeeded.
+    archive_space: Option<DiskSpace>,
 }
 
 impl Maintenance {
@@ -104,6 +106,7 @@ impl Maintenance {
             history_rebuild: None,
             unreadable_heights: BTreeSet::new(),
             has_move_failed: false,
+            archive_space: None,
             has_id_log_repair_failed: false,
         })
     }
@@ -122,12 +125,19 @@ impl Maintenance {
             .add_context("measure", "the data directory")
     }
 
-    /// Returns `None` without an archive too. No space is available while moves fail, as on a read-only disk.
-    pub fn get_archive_space(&self) -> Result<Option<DiskSpace>> {
+    /// Returns `None` without an archive too. No space is available while moves fail, as on a read-only
+    /// disk, or while the measurement does, as on a disconnected one.
+    pub fn get_archive_space(&mut self) -> Result<Option<DiskSpace>> {
         let archive = self.reader.log.archive.as_ref();
-        let space = archive.map_or(Ok(None), |it| it.disk.get_space());
-        let mut space = space.add_context("measure", "the archive")?;
-        if let Some(space) = space.as_mut().filter(|_| self.has_move_failed) {
+        let result = archive.map_or(Ok(None), |it| it.disk.get_space());
+        let has_failed = self.has_move_failed || result.is_err();
+        match result.add_context("measure", "the archive") {
+            Ok(space) => self.archive_space = space,
+            Err(error) if self.archive_space.is_none() => return Err(error),
+            Err(error) => tracing::warn!(%error, "the archive counts as full"),
+        }
+        let mut space = self.archive_space;
+        if let Some(space) = space.as_mut().filter(|_| has_failed) {
             space.available_bytes = 0;
         }
         Ok(space)
@@ -237,9 +247,11 @@ impl Maintenance {
             // The file that it displaces may be the only intact one.
             if log.is_unchecked_segment(first_height) {
                 SegmentScan::scan_device(file.clone(), first_height)?.check_sealed()?;
-                log.quarantine_unchecked_segment(first_height)?;
             }
-            archive.copy_file(&file).map(|_| file)
+            // A full archive keeps its file until the replacement is written.
+            let copy = archive.create_copy(&file, &name)?;
+            log.quarantine_unchecked_segment(first_height)?;
+            archive.publish_file(&copy).map(|()| file)
         };
         let Some(file) = tolerate_damage(copy_segment())? else {
             self.record_damage(heights);

@@ -65,8 +65,11 @@ impl Maintenance {
     /// if execution waits for one, or if the store does not prune, so a node that joined from a
     /// snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
+        let state_cursor = self.state_cursor;
         let result = self.check_next_segment();
-        self.has_step_failed |= result.is_err();
+        // A step out of turn skips no segment, since the pass resumes where it was.
+        let has_advanced = self.interrupted_from.is_none() || self.state_cursor != state_cursor;
+        self.has_step_failed |= result.is_err() && has_advanced;
         let step = result?;
         match &step {
             ScrubStep::Damaged(heights) => drop(self.record_range(heights)),

@@ -9,7 +9,7 @@ use crate::state::write_history_checkpoint;
 const STEP_BUCKET_COUNT: u64 = 4096;
 
 /// The position of a pass. Files come and go meanwhile, so it holds none open.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct StateCursor {
     page_number: u64,
     run_number: u64,

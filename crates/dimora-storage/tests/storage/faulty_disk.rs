@@ -25,7 +25,9 @@ struct DiskState {
     files: BTreeMap<String, Arc<Mutex<FileState>>>,
     fails_syncs: bool,
     fails_large_reads: bool,
+    fails_measurements: bool,
     is_full: bool,
+    is_read_only: bool,
     space: Option<DiskSpace>,
     listing_count: usize,
     read_bytes: usize,
@@ -62,6 +64,22 @@ impl FaultyDisk {
 
     pub fn set_sync_failure(&self, fails_syncs: bool) {
         self.state.lock().fails_syncs = fails_syncs;
+    }
+
+    pub fn set_measurement_failure(&self, fails_measurements: bool) {
+        self.state.lock().fails_measurements = fails_measurements;
+    }
+
+    /// No file can be created, and the directory cannot be synced.
+    pub fn set_read_only(&self) {
+        self.state.lock().is_read_only = true;
+    }
+
+    fn check_writable(&self) -> io::Result<()> {
+        match self.state.lock().is_read_only {
+            true => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
+            false => Ok(()),
+        }
     }
 
     /// No file can be created.
@@ -153,6 +171,7 @@ impl FaultyDisk {
 
 impl Disk for FaultyDisk {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.check_writable()?;
         if self.state.lock().is_full {
             return Err(io::Error::from_raw_os_error(ENOSPC));
         }
@@ -184,11 +203,15 @@ impl Disk for FaultyDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        self.check_writable()?;
         self.state.lock().sync_count += 1;
         self.inner.sync_directory()
     }
 
     fn get_space(&self) -> io::Result<Option<DiskSpace>> {
+        if self.state.lock().fails_measurements {
+            return Err(io::ErrorKind::NotConnected.into());
+        }
         Ok(self.state.lock().space)
     }
 }

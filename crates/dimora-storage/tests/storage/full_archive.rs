@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
+use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
-use dimora_types::{AdminAction, NodeId, SecretKey};
+use dimora_types::{AdminAction, GroupCommit, NodeId, SecretKey};
 
+use crate::backup::write_backup;
 use crate::faulty_disk::FaultyDisk;
 use crate::identity::create_owner;
+use crate::owner_key::{commit_key_change, create_new_owner};
+use crate::restore::{create_copy, restore_disk, restore_with_votes};
 use crate::script::{Script, create_options, flip_bit, list_files};
 
 const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
@@ -34,6 +38,18 @@ impl Node {
         archive_segments(&store).unwrap();
         node.archive.set_available_percent(0);
         node
+    }
+
+    /// Also returns the first height after the archived blocks, which follow the repaired first segment.
+    fn with_repair_on_data_disk() -> (Self, u64) {
+        let node = Self::with_full_archive();
+        let report = node.script.verify_disk(&node.data.inner).unwrap();
+        flip_bit(&node.archive.inner, FIRST_SEGMENT_NAME, 1000);
+        node.data.set_available_percent(50);
+        let reader = node.open_store(1).unwrap().reader;
+        assert_eq!(node.script.repair_store(&reader), 1);
+        assert!(node.has_local_first_segment());
+        (node, report.first_height)
     }
 
     fn create_options(&self, owner: Owner) -> StoreOptions {
@@ -69,6 +85,14 @@ impl Node {
         let reader = self.open_store(1).unwrap().reader;
         assert_eq!(self.script.repair_store(&reader), 0);
         self.script.check_reads(&reader);
+    }
+
+    fn add_last_certificate(&self) {
+        let group = GroupCommit {
+            certificates: vec![self.script.get_step(30).certificate.clone()],
+            ..GroupCommit::default()
+        };
+        self.open_store(1).unwrap().writer.commit(&group).unwrap();
     }
 
     fn has_local_first_segment(&self) -> bool {
@@ -193,4 +217,107 @@ fn older_blocks_are_adopted_on_the_data_disk_only_while_it_is_not_low() {
     assert_eq!(node.script.repair_store(&store.reader), 0);
     assert!(node.has_local_first_segment());
     node.check_archiving_resumes(store);
+}
+
+#[test]
+fn an_archive_has_no_available_space_while_its_measurement_fails() {
+    let node = Node::new();
+    node.archive.set_available_percent(50);
+    let reader = node.open_store(1).unwrap().reader;
+    let mut maintenance = Maintenance::new(reader, Retention::KeepAll).unwrap();
+    for is_failing in [false, true, false] {
+        node.archive.set_measurement_failure(is_failing);
+        let space = maintenance.get_archive_space().unwrap().unwrap();
+        assert_eq!(space.available_bytes == 0, is_failing);
+        assert_eq!(space.total_bytes, 100 << 30);
+    }
+}
+
+#[test]
+fn a_restore_carries_the_votes_after_a_repair_on_the_data_disk() {
+    let (node, _) = Node::with_repair_on_data_disk();
+    let backup = create_copy(&node.script, 2, BackupScope::Full);
+    let disk = restore_with_votes(&node.script, &backup, &node.data.inner).unwrap();
+    let store = node.script.open_store(&disk).unwrap();
+    assert!(!store.recovered.is_damaged);
+    assert!(store.reader.read_block(30).unwrap().is_some());
+}
+
+#[test]
+fn a_verification_without_the_archive_starts_after_the_archived_blocks() {
+    let (node, expected_height) = Node::with_repair_on_data_disk();
+    let report = node.script.verify_disk(&node.data.inner).unwrap();
+    assert_eq!(report.first_height, expected_height);
+}
+
+#[test]
+fn a_backup_without_the_archive_starts_after_the_archived_blocks() {
+    let (node, expected_height) = Node::with_repair_on_data_disk();
+    node.add_last_certificate();
+    let target = SimulatedDisk::default();
+    let report = write_backup(&node.script, &node.data.inner, &target, BackupScope::Full).unwrap();
+    assert_eq!(report.first_height, expected_height);
+    assert!(report.lacks_archived_blocks);
+}
+
+#[test]
+fn a_restore_of_a_data_directory_starts_after_the_archived_blocks() {
+    let (node, expected_height) = Node::with_repair_on_data_disk();
+    node.add_last_certificate();
+    let (_, report) = restore_disk(&node.script, &node.data.inner, true).unwrap();
+    assert_eq!(report.first_height, expected_height);
+}
+
+#[test]
+fn a_failed_move_keeps_the_segment_that_it_would_replace() {
+    let node = Node::with_full_archive();
+    node.remove_archive_list();
+    node.data.set_available_percent(50);
+    let expected_names = list_files(&node.archive.inner, "");
+    let store = node.open_store(1).unwrap();
+    assert_eq!(node.script.repair_store(&store.reader), 0);
+    archive_segments(&store).unwrap_err();
+    assert_eq!(list_files(&node.archive.inner, ""), expected_names);
+    node.check_archiving_resumes(store);
+}
+
+#[test]
+fn a_node_starts_with_a_read_only_archive() {
+    let node = Node::with_full_archive();
+    node.archive.set_read_only();
+    node.script.check_reads(&node.open_store(1).unwrap().reader);
+}
+
+#[test]
+fn a_failed_step_out_of_turn_does_not_invalidate_the_scrub_pass() {
+    let node = Node::with_full_archive();
+    node.remove_archive_list();
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&node.data.inner, name, 100);
+    }
+    let reader = node.open_store(1).unwrap().reader;
+    node.data.set_available_percent(0);
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    assert!(maintenance.prioritize_awaited_block());
+    maintenance.scrub_next_segment().unwrap_err();
+    maintenance.resume_pass();
+    node.data.set_available_percent(50);
+    while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+    assert!(reader.has_scrubbed_all());
+}
+
+#[test]
+fn a_replaced_key_is_accepted_if_the_state_must_be_rebuilt_across_archived_blocks() {
+    let (node, _) = Node::with_repair_on_data_disk();
+    commit_key_change(&node.script, &mut node.open_store(1).unwrap(), 2);
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&node.data.inner, name, 100);
+    }
+    let options = node.create_options(create_new_owner());
+    Store::open(
+        Arc::new(node.data.clone()),
+        &node.script.cluster.file,
+        options,
+    )
+    .unwrap();
 }

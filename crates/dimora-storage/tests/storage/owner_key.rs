@@ -11,7 +11,7 @@ use crate::format::load_fixture;
 use crate::identity::{create_owner, open_as};
 use crate::script::{Script, flip_bit, read_files};
 
-fn create_new_owner() -> Owner {
+pub fn create_new_owner() -> Owner {
     Owner {
         key: SecretKey::from_seed([7; 32]),
         list_journal_writers: |_| vec![NodeId(1)],
@@ -33,7 +33,7 @@ fn log_key_change(script: &Script, disk: &SimulatedDisk, sequence: u64) {
     commit_key_change(script, &mut store, sequence);
 }
 
-fn commit_key_change(script: &Script, store: &mut Store, sequence: u64) {
+pub fn commit_key_change(script: &Script, store: &mut Store, sequence: u64) {
     let action = AdminAction::SetNodeKey {
         node: NodeId(1),
         public_key: create_new_owner().key.public_key(),

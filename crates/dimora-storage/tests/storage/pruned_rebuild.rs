@@ -147,6 +147,22 @@ fn a_checkpoint_restores_a_deleted_file_of_the_id_log_although_all_nodes_prune()
 }
 
 #[test]
+fn a_checkpoint_restores_a_file_of_the_id_log_that_a_copy_has_replaced() {
+    let script = Script::generate(30, 40, 3600);
+    let disk = write_pruned_disk(&script);
+    let mut node = PruningNode::start(&script, &disk);
+    for name in list_files(&disk, ".pages") {
+        let bytes = crate::script::read_file(&disk, &name);
+        disk.remove_file(&name).unwrap();
+        let copy = disk.create_file(&name).unwrap();
+        copy.write_at(0, &bytes).unwrap();
+    }
+    node.advance_and_prune(30);
+    drop(node);
+    script.verify_disk(&disk).unwrap();
+}
+
+#[test]
 fn a_deleted_file_of_the_id_log_stops_no_later_repair() {
     let script = Script::generate(30, 40, 3600);
     let disk = write_pruned_disk(&script);

@@ -46,7 +46,7 @@ pub fn restore_disk(
     Ok((target, result?))
 }
 
-fn create_copy(script: &Script, height: Height, scope: BackupScope) -> SimulatedDisk {
+pub fn create_copy(script: &Script, height: Height, scope: BackupScope) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     script.write_certified_blocks(&disk, height);
     copy_disk(script, &disk, scope)
