@@ -10,5 +10,5 @@
   By reading, the node's bisection for a later stored entry passes over holes, so its bound is late. No change to the node was tried.
 - **Cost:** a refused period takes up to twice the searches, and a refused feed up to 9 more queries. Neither was timed. A statement from a start
   before a hole still fails at the hole, and names the next start.
-- **Tests:** `feed_delivers_every_stored_credit_before_lost_entries`, `search_finds_every_stored_entry_around_lost_ones`, and the expected failure
-  `pruning_error_skips_no_stored_entry_between_two_losses`.
+- **Tests:** `feed_delivers_every_stored_credit_before_lost_entries`, `search_finds_every_stored_entry_around_lost_ones`, and the expected failures
+  `pruning_error_skips_no_stored_entry_between_two_losses` and `statement_from_the_named_start_is_readable_after_two_losses`.

@@ -62,6 +62,12 @@ enum SearchSide {
     Earlier,
 }
 
+/// The ledger takes the present as right, so slow clocks move the entries of the last `lag` before
+/// their fall to its time. The factor covers the delay of the read that has measured `lag`.
+fn is_within_lag(fall_time: Timestamp, time: Timestamp, lag: Duration) -> bool {
+    time.duration_since(fall_time) / 2 <= lag
+}
+
 impl Client {
     /// Starts a statement that reflects every transfer that has a receipt by now.
     pub async fn open_statement(&self, currency: Currency) -> Result<StatementReader, ClientError> {
@@ -140,11 +146,9 @@ impl StatementReader {
     /// [`ClientError::PeriodPruned`] only if an entry at or after `time` may be pruned, and with
     /// [`ClientError::SlowLedgerTime`] if `time` follows a fall that the client's clock contradicts.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
-        let (falls, lag) = (self.read_time_falls().await?, self.lag);
-        // The ledger takes the present as right, so slow clocks move the entries of the last `lag` before
-        // their fall to its time. The factor covers the delay of the read that has measured `lag`.
+        let (falls, lag) = self.read_time_falls().await?;
         let is_disputed = |(_, fall_time): &(Height, Timestamp)| {
-            *fall_time < time && time.duration_since(*fall_time) / 2 <= lag
+            *fall_time < time && is_within_lag(*fall_time, time, lag)
         };
         if lag > MAX_LEDGER_TIME_LAG && falls.as_slice().iter().any(is_disputed) {
             return Err(ClientError::SlowLedgerTime { lag });
@@ -161,6 +165,16 @@ impl StatementReader {
         Err(self.complete_pruning_error(&falls, error).await)
     }
 
+    /// Returns true if [`Self::time`] lags the client's clock and is near a fall, so that entries
+    /// of this statement may be later than it.
+    pub async fn is_time_disputed(&self) -> Result<bool, ClientError> {
+        if self.lag <= MAX_LEDGER_TIME_LAG {
+            return Ok(false);
+        }
+        let (falls, _) = self.read_time_falls().await?;
+        Ok((falls.as_slice().iter()).any(|fall| is_within_lag(fall.1, self.time, self.lag)))
+    }
+
     /// Returns the error for a page that has failed with [`Refusal::Pruned`]. If the nodes can tell
     /// where the stored entries start, that is [`ClientError::PeriodPruned`].
     pub async fn explain_pruning(&self) -> ClientError {
@@ -174,19 +188,21 @@ impl StatementReader {
             Ok(())
         };
         match (check.await, self.read_time_falls().await) {
-            (Err(error), Ok(falls)) => self.complete_pruning_error(&falls, error).await,
+            (Err(error), Ok((falls, _))) => self.complete_pruning_error(&falls, error).await,
             (_, Err(error)) => error,
             (Ok(()), _) => ClientError::Refused(Refusal::Pruned),
         }
     }
 
-    async fn read_time_falls(&self) -> Result<TimeFalls, ClientError> {
+    /// Returns the falls, and how far ledger time in the same block was behind the client's clock.
+    async fn read_time_falls(&self) -> Result<(TimeFalls, Duration), ClientError> {
+        let wall_time = read_wall_clock();
         let extract_falls = |outcome: &Outcome| match outcome {
             Outcome::TimeFalls(falls) => Some(falls.clone()),
             _ => None,
         };
-        let falls = self.client.read(Query::TimeFalls, extract_falls);
-        Ok(falls.await?.value)
+        let falls = self.client.read(Query::TimeFalls, extract_falls).await?;
+        Ok((falls.value, wall_time.duration_since(falls.receipt.time())))
     }
 
     async fn search_entries(

@@ -250,3 +250,45 @@ async fn pruning_error_skips_no_stored_entry_between_two_losses() {
         "last_sequence {last_sequence} skips stored entries"
     );
 }
+
+/// A known issue. The named start is correct, and a statement has no way to skip the second loss.
+#[tokio::test]
+#[should_panic(expected = "the statement after entry 10 fails")]
+async fn statement_from_the_named_start_is_readable_after_two_losses() {
+    let (mock, mut statement, times) = start_with_entries().await;
+    (0..4).for_each(|index| mock.set_lie(index, Lie::TwoLosses));
+    let error = statement.count_entries_before(times[0]).await.unwrap_err();
+    let ClientError::PeriodPruned { last_sequence, .. } = error else {
+        panic!("{error}");
+    };
+    statement.seek_after(last_sequence).unwrap();
+    let page = statement.read_page(40).await;
+    assert!(
+        !matches!(page, Err(ClientError::Refused(Refusal::Pruned))),
+        "the statement after entry {last_sequence} fails"
+    );
+}
+
+/// A known issue. The nodes bound a pruned entry by the uncorrected time of a stored one.
+#[tokio::test]
+#[should_panic(expected = "oldest_time is in the future")]
+async fn pruning_error_names_a_past_time_after_fast_clocks() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    for (id, lead_hours) in (1..).zip([0, 8, 8, 0, 0]) {
+        mock.set_clock_lead(HOUR * lead_hours);
+        let transfer = create_transfer(id, 2, 1);
+        client.send_transfer(transfer).await.unwrap();
+    }
+    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(2)));
+    let error = statement.explain_pruning().await;
+    let ClientError::PeriodPruned { oldest_time, .. } = error else {
+        panic!("{error}");
+    };
+    assert!(
+        oldest_time < statement.time().saturating_add(HOUR),
+        "oldest_time is in the future"
+    );
+}

@@ -61,6 +61,8 @@ pub enum Lie {
     LostHistory(u64, u64),
     /// No lie, but the node lacks entries 1 to 10 and 20 to 25, and bounds them all by entry 26.
     LateBound,
+    /// Like `LateBound`, but the entry that follows each loss bounds it.
+    TwoLosses,
 }
 
 struct State {
@@ -84,6 +86,7 @@ struct State {
 pub struct MockCluster {
     pub cluster: TestCluster,
     clock_lag: Mutex<Duration>,
+    certified_clock_lead: Mutex<Duration>,
     state: Mutex<State>,
 }
 
@@ -115,6 +118,7 @@ impl MockCluster {
         let mock = Arc::new(Self {
             cluster,
             clock_lag: Mutex::default(),
+            certified_clock_lead: Mutex::default(),
             state,
         });
         for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
@@ -147,8 +151,15 @@ impl MockCluster {
         *self.clock_lag.lock().unwrap() = lag;
     }
 
+    /// Like [`Self::set_clock_lead`], but `lead` also shows in receipts.
+    pub fn set_certified_clock_lead(&self, lead: Duration) {
+        *self.certified_clock_lead.lock().unwrap() = lead;
+    }
+
     fn read_clock(&self) -> Timestamp {
-        read_wall_clock().saturating_sub(*self.clock_lag.lock().unwrap())
+        read_wall_clock()
+            .saturating_add(*self.certified_clock_lead.lock().unwrap())
+            .saturating_sub(*self.clock_lag.lock().unwrap())
     }
 
     /// Counts the updates that all correct nodes together have sent.
@@ -570,7 +581,8 @@ impl MockCluster {
         }
         let sequence = match state.lies[node.index()] {
             Some(Lie::PrunedHistory(last)) if is_pruned(sequence, last) => last + 1,
-            Some(Lie::LateBound) if has_late_bound(sequence) => 26,
+            Some(Lie::TwoLosses) if sequence <= 10 => 11,
+            Some(Lie::LateBound | Lie::TwoLosses) if has_late_bound(sequence) => 26,
             Some(Lie::LostHistory(first, last)) if (first..=last).contains(&sequence) => last + 1,
             Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
             _ => sequence,
@@ -595,7 +607,9 @@ impl MockCluster {
             Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
             Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
             Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
-            Some(Lie::LateBound) if entries.iter().any(|it| has_late_bound(it.sequence)) => {
+            Some(Lie::LateBound | Lie::TwoLosses)
+                if entries.iter().any(|it| has_late_bound(it.sequence)) =>
+            {
                 return Err(Refusal::Pruned);
             }
             Some(Lie::LostHistory(first, last))

@@ -219,3 +219,19 @@ async fn search_by_time_is_right_while_the_clocks_of_the_nodes_and_the_client_ar
         "the entry counts before its own time"
     );
 }
+
+#[tokio::test]
+async fn search_by_time_is_refused_if_time_falls_after_the_statement_was_opened() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    let time = read_wall_clock().saturating_sub(Duration::from_secs(60));
+    let transfer = create_transfer(1, 2, 1);
+    client.send_transfer(transfer).await.unwrap();
+    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    mock.set_clock_lag(Duration::from_secs(3600));
+    let result = statement.count_entries_before(time).await;
+    assert!(
+        matches!(result, Err(ClientError::SlowLedgerTime { .. })),
+        "{result:?}"
+    );
+}

@@ -88,7 +88,10 @@ impl StatementRange {
         let mut reader =
             open_reader_at(client, self.reader.account().currency, Some(read_end)).await?;
         let end = read_end.min(reader.time());
-        if end < read_end || reader.account().entry_count > self.last_sequence {
+        if end < read_end
+            || reader.account().entry_count > self.last_sequence
+            || self.reader.is_time_disputed().await?
+        {
             self.last_sequence = reader.count_entries_before(end).await?;
         }
         reader.seek_after(self.reader.position())?;
