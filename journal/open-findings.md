@@ -6,12 +6,13 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | finding | what was tried | test |
 |---|---|---|
 | An undated repeat after the id window pays again | Fixed if the copy or retry is dated inside the window. A later one cannot be told from the reuse of an id (`bug-held-retry.md`) | `copy_of_an_undated_file_is_not_paid_after_the_id_window` |
-| An id that changed unseen pays again; a new id that resembles a paid one is refused | Up to 250 ids of a CSV file are looked up in their other spellings, at 19 to 47 reads each and more for a date, and an unquoted `01/01/27` is refused. Only English names of months are looked up (`bug-id-variants.md`) | `single_row_that_has_lost_its_zeros_is_found_in_a_large_file`, `id_with_a_german_month_that_has_become_a_date_is_not_paid_again`, `transaction_without_a_uetr_keeps_its_id_in_another_message`, `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
+| An id that changed unseen pays again; a new id that resembles a paid one is refused | Up to 250 ids of a CSV file are looked up in their other spellings, at 20 to 47 reads each and more for a date, and an unquoted `01/01/27` is refused. Only English names of months are looked up. Looking up `17.2` for `17.20` was not attempted, since it would refuse the counter `5.10` after `5.1` (`bug-id-variants.md`) | `id_in_a_spelling_that_is_not_looked_up_is_not_paid_again`, `single_row_that_has_lost_its_zeros_is_found_in_a_large_file`, `id_with_a_german_month_that_has_become_a_date_is_not_paid_again`, `transaction_without_a_uetr_keeps_its_id_in_another_message`, `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | Prose does not stop a row | Refusing every title and note would refuse 58 of 144 ordinary variants (`bug-contradicting-text.md`). Comparing amounts under unknown labels refused ordinary titles, and was taken back (`bug-control-total.md`) | `row_is_refused_for_any_note_that_withholds_it`, `total_after_an_unknown_label_is_compared`, `count_after_an_unknown_label_is_compared`, `lower_total_after_a_phrase_is_compared` |
 | A title's future date such as `15 Feb 28` is not compared without a label | Comparing it in every title refused sort codes and `8 Jan (28 payments)`, and was taken back (`bug-title-not-compared.md`) | `short_future_date_without_a_label_is_refused` |
+| A correct title resembles a future date or a scale | It is the cost of the wider checks of titles, which stop wrong payments. Narrowing them further was not attempted (`bug-title-not-compared.md`) | `title_with_a_version_that_resembles_a_future_date_is_accepted`, `title_with_an_initial_that_resembles_a_scale_is_accepted` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bug-report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A shifted row has as many cells as the header | It is also an ordinary row (`bug-shifted-cells.md`) | `whole_amount_between_text_and_a_number_column_is_refused` |
-| Short rows and quoted lines | Fixed where the second payee is in a reference or a note, or another row is short. Otherwise the damaged file has the bytes of an ordinary one (`bug-joined-short-rows.md`, `bug-stray-quotes.md`) | `joined_rows_whose_second_payee_is_in_a_name_column_are_refused`, `quoted_line_that_resembles_a_transfer_is_accepted` |
+| Short rows and quoted lines | Fixed where the second payee is in a reference or a note, or another row is short. Otherwise the damaged file has the bytes of an ordinary one (`bug-joined-short-rows.md`, `bug-stray-quotes.md`) | `joined_rows_whose_second_payee_is_in_a_name_column_are_refused`, `quoted_line_that_resembles_a_transfer_is_accepted`, `row_whose_numeric_reference_equals_a_member_id_is_accepted` |
 | A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bug-fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
 | A UETR that was first sent without customers is reused | A conflict for every such repeat also refuses the true ones (`bug-reused-uetr.md`) | `uetr_that_was_first_sent_without_customers_is_a_conflict` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bug-hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
