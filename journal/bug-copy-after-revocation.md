@@ -7,3 +7,4 @@
 - **Decision:** the refusal stays, because accepting that signature would admit forged directories. The guide's move restores a snapshot and copies no directory.
   Its table of start errors now names the case.
 - **Check:** on running nodes, `backup restore data data.new --previous data` kept the votes, and the node voted and regained all blocks and history.
+- **Cost:** none, since only the guide changed.

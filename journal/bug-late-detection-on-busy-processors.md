@@ -15,3 +15,5 @@
 Neither value meets the limit. Without an allowance, ten passing tests of `slow_clusters` fail, among them `slow_disks_replace_no_primary_and_no_successor`. The change was not kept.
 
 **Test.** `scenario_limits::primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors` is expected to fail.
+
+**Cost.** None, since nothing was kept.

@@ -15,3 +15,5 @@
 The change was not kept. A hostile primary gains the same second, which would break the documented limit of 3.4 s on its stalls in the cooldown.
 
 **Test.** `scenario_limits::primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` is expected to fail.
+
+**Cost.** None, since nothing was kept.

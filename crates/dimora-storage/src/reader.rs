@@ -80,7 +80,7 @@ impl Reader {
         self.state.lock().has_scrubbed_all
     }
 
-    /// Returns true while entries or evidence are missing or unreadable for a reason other than pruning.
+    /// Returns true while entries or evidence are lost, or entries are unreadable. Pruning is no loss.
     pub fn is_history_incomplete(&self) -> bool {
         self.has_lost_history() || self.has_history_read_error()
     }

@@ -98,7 +98,8 @@ async fn alert_rules_and_dashboard_use_only_exported_metrics() {
         assert!(names.len() > 10);
         for name in names {
             let family = name.trim_end_matches("_total").trim_end_matches("_bucket");
-            let family = family.trim_end_matches("_count");
+            let is_histogram = |it: &&str| exposition.contains(&format!("# TYPE {it} histogram"));
+            let family = (family.strip_suffix("_count").filter(is_histogram)).unwrap_or(family);
             assert!(
                 exposition.contains(&format!("# TYPE {family} ")),
                 "{file_name} uses `{name}`"
