@@ -9,7 +9,7 @@
 | A camt.053 under fast clocks ended 20 s in the future, and the next omitted the entries of those 20 s | the period ends at ledger time | open |
 | After clocks stepped back by 14 s and returned in steps of 2 s, entries from before the error stayed at the fall's time | a rise of at most 10 s is no jump, so the fall counts as the end of fast clocks | open |
 
-**What failed.** For fast clocks, the period was ended at the reader's clock if ledger time was over 5 s ahead of it. That corrected the chain, but a reader whose own clock was slow then got a statement without its newest entries. The reader sees the same in both cases, so the change was undone. For the gradual correction no fix was tried: it needs a new ledger rule.
+**What failed.** For fast clocks, the period was ended at the reader's clock if ledger time was over 5 s ahead of it. That corrected the chain, but a reader whose own clock was slow then got a statement without its newest entries. The reader sees the same in both cases, so the change was undone. For the gradual correction, the client refused a bound that lay between an entry's own and corrected time. That also refused, for good, such bounds after corrected fast clocks, which give the same falls, so it was undone. No new ledger rule was tried.
 
 **Cost.** A camt.053 of an open period takes one more ordered read if ledger time is over 5 s behind the reader's clock. It is refused if time also fell within twice that lag, even if only the reader's clock is wrong by then.
 

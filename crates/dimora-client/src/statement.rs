@@ -165,6 +165,23 @@ impl StatementReader {
         Err(self.complete_pruning_error(&falls, error).await)
     }
 
+    /// Like [`Self::count_entries_before`], but it returns at least `after`, and needs none of the
+    /// first `after` entries if the next one is at or after `time`.
+    pub async fn find_start(&self, after: u64, time: Timestamp) -> Result<u64, ClientError> {
+        let error = match self.count_entries_before(time).await {
+            Err(error) if error.is_pruned() && after > 0 => error,
+            count => return Ok(count?.max(after)),
+        };
+        if after >= self.account.entry_count {
+            return Ok(after);
+        }
+        let (falls, _) = self.read_time_falls().await?;
+        match self.fetch_entries(after..after + 1).await {
+            Ok(next) if falls.correct_time(next[0].height, next[0].time) >= time => Ok(after),
+            _ => Err(error),
+        }
+    }
+
     /// Returns true if [`Self::time`] lags the client's clock and is near a fall, so that entries
     /// of this statement may be later than it.
     pub async fn is_time_disputed(&self) -> Result<bool, ClientError> {

@@ -1,14 +1,16 @@
-//! The gateway's camt.053 export of an open period while the nodes' clocks and the client's differ.
+//! The gateway's statements under clock errors and pruning.
 
 use std::time::Duration;
 
 use dimora_client::{Client, ClientError};
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::export::{EntrySelection, StatementError, StatementExport, StatementFormat};
+use dimora_gateway::export::{
+    EntrySelection, StatementError, StatementExport, StatementFormat, StatementRange,
+};
 use dimora_gateway::time::parse_time;
 use dimora_types::*;
 
-use crate::mock::{MockCluster, create_transfer};
+use crate::mock::{Lie, MockCluster, create_transfer};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -89,4 +91,26 @@ async fn consecutive_camts_are_complete_if_one_is_read_under_fast_clocks() {
         first_count + second_count == 2,
         "an entry is in neither statement"
     );
+}
+
+#[tokio::test]
+async fn range_continues_after_a_stored_entry_although_from_is_pruned() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    for id in 1..=8 {
+        add_entry(&client, id).await;
+    }
+    (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(5)));
+    for after in [0, 1, 4, 5, 7, 8] {
+        let (from, to) = (Some(Timestamp(1)), None);
+        let selection = EntrySelection { after, from, to };
+        match (
+            after,
+            StatementRange::open(&client, Currency::EUR, selection).await,
+        ) {
+            (..5, Err(StatementError::Client(ClientError::PeriodPruned { .. }))) => {}
+            (5.., Ok(range)) => assert_eq!(range.reader.position(), after),
+            (_, result) => panic!("after {after}: {:?}", result.err()),
+        }
+    }
 }

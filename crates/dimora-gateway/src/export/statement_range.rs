@@ -60,15 +60,20 @@ impl StatementRange {
             return Err(StatementError::ReversedPeriod { from, to });
         }
         let mut reader = open_reader_at(client, currency, selection.to).await?;
-        let count_before = async |time, default| match time {
-            Some(time) => reader.count_entries_before(time).await,
-            None => Ok(default),
+        let find_start = async {
+            match selection.from {
+                Some(from) => reader.find_start(selection.after, from).await,
+                None => Ok(selection.after),
+            }
         };
-        let (skipped_count, last_sequence) = futures::try_join!(
-            count_before(selection.from, 0),
-            count_before(selection.to, reader.account().entry_count)
-        )?;
-        reader.seek_after(skipped_count.max(selection.after))?;
+        let find_end = async {
+            match selection.to {
+                Some(to) => reader.count_entries_before(to).await,
+                None => Ok(reader.account().entry_count),
+            }
+        };
+        let (skipped_count, last_sequence) = futures::try_join!(find_start, find_end)?;
+        reader.seek_after(skipped_count)?;
         if reader.position() > last_sequence {
             return Err(StatementError::AfterBeyondPeriod {
                 after: selection.after,
