@@ -16,3 +16,25 @@
 **Cost.** The view still ends, by a resignation, which starts no cooldown. After such a restart the primary also resigns if the voters had admitted the proposal in time, and only their prepares are slow.
 
 **Test.** `slow_clusters::voters_that_restart_after_slow_syncs_replace_no_primary`. Without the fix, each of its three cases ends under `lag`. Seeds 403000 to 405999 pass with the fix.
+
+## Open: beside a hostile node
+
+**Found by** a model, with 4 real processes. One node hid its master votes, accused and kept running, and the primary's two correct peers restarted. A correct primary was replaced in 7 of 8 runs, and two within 27 s in 3, against P4.
+
+**Cause.** The hostile node counts among the f peers that have run since the proposal's time. So the primary keeps its allowance for a prepare that never comes, and `lag` precedes its resignation.
+
+**Attempts.** Two other thresholds ran in the simulator, with 4 nodes and one seed. Neither was kept.
+
+| | runs | as it is | no allowance unless 2f peers have run since the time | no allowance once f+1 responsive peers have restarted |
+|---|---|---|---|---|
+| the bug: up to three periods with syncs of 2.1, 2.6 or 3 s, and restarts after 8.4 or 9.4 s | 6 | 7 replacements, 3 resignations | 0 and 10 | 0 and 10 |
+| one node is down, and a correct one restarts | 6 | no view ends | 2 resignations | no view ends |
+| a hostile node hides its votes and accuses, and a correct one restarts | 6 | no view ends | no view ends | no view ends |
+| the hostile node also restarts, together with the correct one | 6 | no view ends | 1 resignation | 1 resignation |
+| these three cases with a pause of 1.5 s instead of the correct node's restart | 18 | no view ends | no view ends | no view ends |
+
+In all rows but the first, syncs stay at 2.1, 3 or 4 s, the restart or pause comes after 6.4 or 20 s, and the run goes on for 30 s.
+
+Both thresholds remove the replacements, but let a hostile node end a correct primary's view beside one correct node's restart, and a resignation has no cooldown. Uptimes cannot tell the two cases apart: in each, two peers announce a restart, and the third has not yet prepared.
+
+**Test.** `slow_clusters::voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` is expected to fail. Its assertion holds with either threshold.

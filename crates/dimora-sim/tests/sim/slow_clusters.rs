@@ -782,3 +782,40 @@ fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {
     }
     Ok(())
 }
+
+/// The hostile node has not restarted, so the primary waits for its prepare, which it hides.
+#[test]
+#[should_panic(expected = "correct primaries are replaced beside a hostile node")]
+fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary() {
+    let mut simulation = start_steady_load(4).unwrap();
+    let (nodes, hostile_node, delay) = (list_nodes(&simulation), NodeId(3), from_s(3));
+    for behavior in [BehaviorSpec::FavorBackups, BehaviorSpec::Accuse] {
+        let node = hostile_node;
+        simulation.start_fault(Fault::Hostile { node, behavior });
+    }
+    for _ in 0..3 {
+        if simulation.get_master_primary() == hostile_node {
+            break;
+        }
+        let faults: Vec<_> = (nodes.iter())
+            .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
+            .collect();
+        simulation.run_for(from_ms(8400)).unwrap();
+        let running_nodes = [simulation.get_master_primary(), hostile_node];
+        for &node in nodes.iter().filter(|node| !running_nodes.contains(node)) {
+            simulation.restart_node(node, CrashKind::Kill, from_ms(400));
+        }
+        simulation.run_for(from_ms(300)).unwrap();
+        for fault in faults {
+            simulation.stop_fault(fault);
+        }
+        simulation.run_for(from_s(13)).unwrap();
+    }
+    let replacements: Vec<_> = (simulation.record().replacements.iter())
+        .filter(|it| it.old_primary != hostile_node && it.rule != Some(Rule::Resignation))
+        .collect();
+    assert!(
+        replacements.len() <= 1,
+        "correct primaries are replaced beside a hostile node: {replacements:?}"
+    );
+}
