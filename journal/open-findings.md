@@ -21,6 +21,9 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | Records of 96ac404 | No replay executes such a command; the state lacks the rest (`bug-unchecked-commands.md`) | `a_command_that_version_1_rejected_for_its_number_never_executes`, `a_colliding_reference_conflicts_with_a_version_1_record` |
 | A gradual clock error | Following it let an expired attempt settle under slow clocks (`bug-slow-clocks-expire-reservations.md`) | `ledger_time_follows_the_correction_of_a_gradual_error` |
 | A statement is short while the nodes' and the reader's clocks are slow | The reader's clock now detects slow nodes. If it is slow too, nothing differs from corrected fast clocks (`bug-statement-during-slow-clocks.md`) | `search_by_time_is_right_while_the_clocks_of_the_nodes_and_the_client_are_slow` |
+| A statement ends in the future under fast clocks | Ending it at the reader's clock dropped the newest entries for a slow reader, and was undone (`bug-camt-chain-under-clock-errors.md`) | `consecutive_camts_are_complete_if_one_is_read_under_fast_clocks` |
+| Slow clocks that are corrected gradually | A refusal in the client also hit corrected fast clocks for good, and was undone. No ledger rule was tried (`bug-camt-chain-under-clock-errors.md`) | `an_entry_keeps_its_period_if_slow_clocks_are_corrected_gradually` |
+| The usable `from` is in the future after fast clocks | Not attempted. The nodes name an uncorrected time, without its height | `pruning_error_names_a_past_time_after_fast_clocks` |
 | Wrong clocks at the upgrade | An outage under slow clocks and corrected fast clocks give the same stamps. An exemption for the second paid twice, and was undone (`bug-not-found-before-the-upgrade.md`) | `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`, `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade` |
 | A clock error beside an outage; a reservation under fast clocks | Two histories with different true times give one state | `an_entry_keeps_its_period_if_the_error_outlasts_it`, `a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed` |
 | More than f journals are lost | The stall is required; resuming from it is a feature | `ledger_resumes_after_the_loss_of_more_than_f_journals` |
@@ -31,6 +34,8 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A moved archive before a lost block | Only the hash chain proves its segments (`bug-archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
 | A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
 | A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
+| The usable start after two losses skips stored entries | A second search in the client did not correct it. The node's time bound is late (`bug-lost-entries-as-prefix.md`) | `pruning_error_skips_no_stored_entry_between_two_losses` |
+| A statement from the named start fails at a later loss | Not attempted. A statement cannot show a gap, and a later start would skip stored entries | `statement_from_the_named_start_is_readable_after_two_losses` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
 | A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bug-refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
 | A stale cluster file | Fixed for a client that reaches a correct node (`bug-stale-file-forks.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
