@@ -2,6 +2,7 @@
 //!
 //! The cluster file only grows, by updates whose receipts verify, unless they turn out to be a fork.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
@@ -27,6 +28,10 @@ pub struct ClusterContext {
     pub(crate) comparison: OnceCell<()>,
     /// Set once that has ended, or the file is known to be current. Updates reach `on_update` from then on.
     is_compared: AtomicBool,
+    /// Set once the nodes have been asked for their lists although no update had arrived.
+    pub(crate) probe: OnceCell<()>,
+    /// The nodes at whose addresses a handshake has begun.
+    accepting_nodes: Mutex<BTreeSet<NodeId>>,
     /// The node at whose address a second continuation was found.
     fork_source: OnceLock<NodeId>,
     on_update: Box<dyn Fn(&ClusterFile) + Send + Sync>,
@@ -73,6 +78,8 @@ impl ClusterContext {
             initial_cluster: cluster,
             comparison: OnceCell::new(),
             is_compared: AtomicBool::new(false),
+            probe: OnceCell::new(),
+            accepting_nodes: Mutex::default(),
             fork_source: OnceLock::new(),
             on_update: Box::new(on_update),
             first_update: OnceCell::new(),
@@ -109,7 +116,7 @@ impl ClusterContext {
             }
             !new_updates.is_empty() && result.is_ok()
         });
-        if is_extended && self.is_compared.load(Ordering::SeqCst) {
+        if is_extended && self.is_compared() {
             (self.on_update)(&self.cluster());
         }
         result
@@ -120,7 +127,21 @@ impl ClusterContext {
     }
 
     pub(crate) fn has_uncompared_updates(&self) -> bool {
-        self.has_updates() && !self.is_compared.load(Ordering::SeqCst)
+        self.has_updates() && !self.is_compared()
+    }
+
+    pub(crate) fn is_compared(&self) -> bool {
+        self.is_compared.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn record_accepting_node(&self, node: NodeId) {
+        let nodes = self.accepting_nodes.lock();
+        nodes.unwrap_or_else(PoisonError::into_inner).insert(node);
+    }
+
+    pub(crate) fn count_accepting_nodes(&self) -> usize {
+        let nodes = self.accepting_nodes.lock();
+        nodes.unwrap_or_else(PoisonError::into_inner).len()
     }
 
     /// Passes the updates so far to `on_update`.

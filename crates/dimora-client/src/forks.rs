@@ -5,6 +5,7 @@
 //! nodes at the file's own addresses have been asked for theirs. Nothing tells which of two valid lists
 //! is true, so the context then refuses all nodes.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,10 @@ use dimora_types::{ClusterFile, ClusterUpdate, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::context::ClusterContext;
+use crate::error::{ClientError, NodeFailure, NodeFailures};
 use crate::session::Session;
 
 /// The lower limits on a round trip of a handshake, and on a node's whole list. A timeout skips the
@@ -23,30 +26,74 @@ const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_LIST_TIMEOUT: Duration = Duration::from_secs(30);
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The pause before a refused page is requested again, on the same connection.
+const REFUSAL_DELAY: Duration = Duration::from_millis(50);
 
 /// Why a node's list was not compared.
 enum ListError {
     /// The node is unreachable or its list is invalid.
     Unavailable,
-    /// The node has completed the handshake, but a refusal, a timeout or a close has ended its list.
+    /// The node has completed the handshake, but a timeout or a close has ended its list.
     Interrupted,
 }
 
 /// Completes once the updates that the context has adopted are compared. One correct node suffices.
 pub(crate) async fn compare_updates(session: &Arc<Session>) {
     let context = &session.context;
-    if !context.has_uncompared_updates() {
-        return;
+    if context.has_uncompared_updates() {
+        let ask_nodes = || repeat_comparison(session);
+        context.comparison.get_or_init(ask_nodes).await;
     }
-    let ask_nodes = async || {
-        let mut list_timeout = session.timeout.max(MIN_LIST_TIMEOUT);
-        while !compare_with_nodes(session, list_timeout).await {
-            list_timeout = list_timeout.saturating_add(MIN_LIST_TIMEOUT);
-            sleep(RETRY_DELAY).await;
-        }
-        context.finish_comparison();
-    };
-    context.comparison.get_or_init(ask_nodes).await;
+}
+
+/// Waits for [`compare_updates`] until `deadline`. The comparison continues in the background.
+pub(crate) async fn wait_for_comparison(session: &Arc<Session>, deadline: Instant) {
+    if session.context.has_uncompared_updates() {
+        let session = session.clone();
+        let task = tokio::spawn(async move { compare_updates(&session).await });
+        let _ = timeout_at(deadline, task).await;
+    }
+}
+
+/// Asks for the lists although no update has arrived, since a false ledger on former node keys needs
+/// none. It does so once, if f+1 nodes have accepted a connection but fewer have answered in time.
+pub(crate) async fn probe_slow_nodes(session: &Arc<Session>) -> Result<(), ClientError> {
+    let context = &session.context;
+    if context.is_compared()
+        || context.probe.initialized()
+        || context.count_accepting_nodes() < context.initial_cluster.committee().weak_quorum()
+    {
+        return Ok(());
+    }
+    let (wait_timeout, session) = (session.timeout.max(MIN_STEP_TIMEOUT), session.clone());
+    let task = tokio::spawn(async move {
+        let ask_nodes = || repeat_comparison(&session);
+        session.context.probe.get_or_init(ask_nodes).await;
+    });
+    match timeout(wait_timeout, task).await {
+        Ok(Ok(())) => Ok(()),
+        _ => Err(build_timeout_error(context, wait_timeout)),
+    }
+}
+
+pub(crate) fn build_timeout_error(context: &ClusterContext, timeout: Duration) -> ClientError {
+    let cause = "the comparison of the cluster file's updates is unfinished; try a longer timeout";
+    let nodes = context.initial_cluster.committee().nodes();
+    let failures = nodes.map(|node| (node, NodeFailure::Unreachable(cause.to_owned())));
+    let failures = NodeFailures(failures.collect());
+    ClientError::Timeout { timeout, failures }
+}
+
+async fn repeat_comparison(session: &Session) {
+    let mut list_timeout = session.timeout.max(MIN_LIST_TIMEOUT);
+    while !compare_with_nodes(session, list_timeout).await {
+        list_timeout = list_timeout.saturating_add(MIN_LIST_TIMEOUT);
+        sleep(RETRY_DELAY).await;
+    }
+    // After a probe without a result, the first updates still need their comparison.
+    if session.context.has_uncompared_updates() {
+        session.context.finish_comparison();
+    }
 }
 
 /// Returns false if a correct node's list was interrupted, and all compared lists may be hostile.
@@ -56,13 +103,19 @@ async fn compare_with_nodes(session: &Session, list_timeout: Duration) -> bool {
     let ask_node = |node| compare_with_node(session, node, list_timeout);
     let mut results: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
     let (mut compared_count, mut interrupted_count) = (0, 0);
-    while compared_count < committee.quorum()
-        && let Some(result) = results.next().await
-    {
+    // f+1 lists include a correct node's. That node may lag, so the others get half of the timeout.
+    let mut grace_period = pin!(sleep(session.timeout / 2));
+    while compared_count < committee.quorum() {
+        let result = tokio::select! {
+            biased;
+            result = results.next() => result,
+            () = &mut grace_period, if compared_count >= committee.weak_quorum() => None,
+        };
         match result {
-            Ok(()) => compared_count += 1,
-            Err(ListError::Interrupted) => interrupted_count += 1,
-            Err(ListError::Unavailable) => {}
+            Some(Ok(())) => compared_count += 1,
+            Some(Err(ListError::Interrupted)) => interrupted_count += 1,
+            Some(Err(ListError::Unavailable)) => {}
+            None => break,
         }
         if session.context.check_fork().is_err() {
             return true;
@@ -85,15 +138,26 @@ async fn connect_to_source(session: &Session, endpoints: &[Endpoint]) -> Option<
     }
 }
 
+/// Anybody may own a former address. So it is asked only if the current one is unavailable, and its
+/// list can show a fork but counts for no node.
 async fn compare_with_node(
     session: &Session,
     node: NodeId,
     list_timeout: Duration,
 ) -> Result<(), ListError> {
+    let compare_at = async |endpoints: &[Endpoint]| {
+        let source = (connect_to_source(session, endpoints).await).ok_or(ListError::Unavailable)?;
+        let result = timeout(list_timeout, compare_list(session, node, source)).await;
+        result.unwrap_or(Err(ListError::Interrupted))
+    };
     let endpoints = Endpoint::list_for_node(&session.context.initial_cluster, node);
-    let source = (connect_to_source(session, &endpoints).await).ok_or(ListError::Unavailable)?;
-    let result = timeout(list_timeout, compare_list(session, node, source)).await;
-    result.unwrap_or(Err(ListError::Interrupted))
+    let (current, former) = endpoints.split_at(1);
+    match compare_at(current).await {
+        Err(ListError::Unavailable) if !former.is_empty() => {
+            compare_at(former).await.and(Err(ListError::Unavailable))
+        }
+        result => result,
+    }
 }
 
 async fn compare_list(
@@ -107,7 +171,11 @@ async fn compare_list(
     loop {
         let page = match source.try_fetch_page(sequence, false).await {
             Ok(Some(page)) => page,
-            Ok(None) | Err(TransportError::Io(_) | TransportError::Closed) => {
+            Ok(None) => {
+                sleep(REFUSAL_DELAY).await;
+                continue;
+            }
+            Err(TransportError::Io(_) | TransportError::Closed) => {
                 return Err(ListError::Interrupted);
             }
             Err(_) => return Err(ListError::Unavailable),

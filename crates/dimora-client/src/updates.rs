@@ -15,12 +15,12 @@ use dimora_types::{
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Client;
 use crate::connection::ConnectionId;
 use crate::error::{ClientError, NodeFailure, NodeFailures};
-use crate::forks::compare_updates;
+use crate::forks::{build_timeout_error, compare_updates, probe_slow_nodes, wait_for_comparison};
 use crate::session::Session;
 
 /// Nodes need about a round trip to collect the signatures of an update's receipt.
@@ -29,7 +29,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Client {
     /// Makes [`Self::cluster`] as current as one correct node's file, by asking at least f+1 nodes.
     pub async fn update_cluster(&self) -> Result<(), ClientError> {
-        (self.repeat_until_nodes_are_stable(|| self.ask_for_updates())).await?;
+        let result = (self.repeat_until_nodes_are_stable(|| self.ask_for_updates())).await;
+        self.check_comparison()?;
+        result?;
         // A correct node has answered, so no former key can continue the file any more.
         let context = &self.session().context;
         context.finish_comparison();
@@ -38,8 +40,19 @@ impl Client {
         Ok(())
     }
 
+    /// Fails with a timeout while [`Self::cluster`] has updates that may still turn out to be a fork.
+    /// Such a file must be neither stored nor trusted.
+    pub fn check_comparison(&self) -> Result<(), ClientError> {
+        let context = &self.session().context;
+        if context.has_uncompared_updates() {
+            return Err(build_timeout_error(context, self.timeout()));
+        }
+        Ok(())
+    }
+
     /// Runs `ask_nodes` again whenever a node's key or address has changed during it, since it may
-    /// have failed at that node only for lack of the update.
+    /// have failed at that node only for lack of the update. The result holds only if
+    /// [`Self::check_comparison`] then succeeds.
     pub async fn repeat_until_nodes_are_stable<F: Future>(
         &self,
         ask_nodes: impl Fn() -> F,
@@ -48,7 +61,10 @@ impl Client {
             let context = &self.session().context;
             let (previous, previous_check) = (self.cluster(), context.check_fork());
             let result = ask_nodes().await;
-            compare_updates(self.session()).await;
+            wait_for_comparison(self.session(), Instant::now() + self.timeout()).await;
+            if context.has_uncompared_updates() {
+                return result;
+            }
             let cluster = self.cluster();
             if cluster.nodes() == previous.nodes() && context.check_fork() == previous_check {
                 return result;
@@ -91,6 +107,7 @@ impl Client {
     ) {
         self.session().runtime.clone().spawn(async move {
             let context = &self.session().context;
+            let deadline = Instant::now() + self.timeout();
             // Hostile nodes cannot make it fail, but a bank's network may reach few nodes.
             let ask_nodes = async || self.update_cluster().await.unwrap_or_default();
             if !context.first_attempt.initialized() {
@@ -102,6 +119,15 @@ impl Client {
                     client.update_cluster().await.unwrap_or_default();
                     drop(guard);
                 });
+            }
+            if !context.has_uncompared_updates()
+                && let Err(error) = probe_slow_nodes(self.session()).await
+            {
+                return callback(Err(error));
+            }
+            wait_for_comparison(self.session(), deadline).await;
+            if let Err(error) = self.check_comparison() {
+                return callback(Err(error));
             }
             let (certificate, proof) = (receipt.certificate.clone(), receipt.proof.clone());
             match context.verify_receipts(certificate, vec![proof]) {
@@ -176,6 +202,7 @@ async fn connect_to_endpoint(
     endpoint: &Endpoint,
 ) -> Result<Connection, NodeFailure> {
     let report_progress = |is_key_proved| {
+        session.context.record_accepting_node(id.node);
         session.update_from(id, |dispatcher, now| {
             dispatcher.handle_handshake_progress(id.node, is_key_proved, now)
         });

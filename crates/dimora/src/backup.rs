@@ -215,6 +215,7 @@ impl RestoreOptions {
                  trusts every node key that the file has not revoked: {error}"
             ));
         }
+        client.check_comparison()?;
         if let Some(last) = client.cluster().unproven_updates().last()
             && let Err(error) = client.wait_for_update(last.command.sequence).await
         {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, ensure};
 use dimora_storage::FileDisk;
 use dimora_types::{ClusterFile, SecretKey};
-use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr, getxattr};
 use tempfile::NamedTempFile;
 
 use crate::output::print_diagnostic;
@@ -226,6 +226,14 @@ fn copy_ownership_and_mode(source: &Metadata, acl: Option<Vec<u8>>, target: &Fil
     if let Some(acl) = acl {
         let result = fsetxattr(target, ACCESS_ACL_NAME, &acl, XattrFlags::empty());
         result.context("cannot keep its ACL")?;
+    } else {
+        // A new file inherits the default ACL of its directory.
+        match fremovexattr(target, ACCESS_ACL_NAME) {
+            Err(error) if fgetxattr(target, ACCESS_ACL_NAME, &mut [0u8; 0][..]).is_ok() => {
+                return Err(error).context("cannot remove its inherited ACL");
+            }
+            _ => {}
+        }
     }
     Ok(target.set_permissions(Permissions::from_mode(mode))?)
 }
@@ -347,18 +355,36 @@ mod tests {
         }
     }
 
-    /// On a file system without ACLs, neither file has one.
-    #[test]
-    fn replacement_keeps_the_access_acl() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("cluster.toml");
-        fs::write(&path, "old").unwrap();
+    fn build_acl() -> Vec<u8> {
         // The version, then the tag and the permissions of the owner, a user, the group, the mask and others.
         let mut acl = 2u32.to_le_bytes().to_vec();
         for (tag, permissions) in [(1, 6), (2, 4), (4, 0), (0x10, 4), (0x20, 0)] {
             acl.extend([tag, 0, permissions, 0]);
             acl.extend(SERVICE_USER.to_le_bytes());
         }
+        acl
+    }
+
+    #[test]
+    fn replacement_inherits_no_default_acl() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cluster.toml");
+        fs::write(&path, "old").unwrap();
+        // It fails on a file system without ACLs.
+        let name = "system.posix_acl_default";
+        let _ = rustix::fs::setxattr(directory.path(), name, &build_acl(), XattrFlags::empty());
+        let output = OutputFile::create_replacement(&path).unwrap();
+        output.commit(b"new").unwrap();
+        assert_eq!(read_access_acl(&path), None);
+    }
+
+    /// On a file system without ACLs, neither file has one.
+    #[test]
+    fn replacement_keeps_the_access_acl() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cluster.toml");
+        fs::write(&path, "old").unwrap();
+        let acl = build_acl();
         let has_acl =
             rustix::fs::setxattr(&path, ACCESS_ACL_NAME, &acl, XattrFlags::empty()).is_ok();
         let expected_acl = read_access_acl(&path);

@@ -64,7 +64,12 @@ impl Command {
     }
 
     async fn run_server(self, output: Output) -> CommandResult {
-        let (client, _) = self.client.create_bank_client().await?;
+        let (client, _) = self.client.start_bank_client().await?;
+        // A server has no deadline for its start, and must not resolve banks in a forked file.
+        while let Err(error) = client.check_comparison() {
+            print_diagnostic(format_args!("warning: {error}"));
+            let _ = client.update_cluster().await;
+        }
         let token_file = self
             .token_file
             .unwrap_or(self.client.key.with_extension("token"));

@@ -136,6 +136,13 @@ impl ClientOptions {
     /// It first asks all nodes for updates, so that the command starts with a current file and with
     /// connections to nodes that answer.
     pub async fn create_bank_client(&self) -> Result<(Client, BankId)> {
+        let (client, bank) = self.start_bank_client().await?;
+        client.check_comparison()?;
+        Ok((client, bank))
+    }
+
+    /// Like [`Self::create_bank_client`], but the caller applies [`Client::check_comparison`].
+    pub async fn start_bank_client(&self) -> Result<(Client, BankId)> {
         let client = self.create_client()?;
         let bank = client
             .bank()

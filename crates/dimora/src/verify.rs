@@ -166,6 +166,7 @@ async fn confirm_evidence(file: &EvidenceFile, cluster: &ClusterFile) -> anyhow:
     let view = file.evidence.view;
     let answer = client.repeat_until_nodes_are_stable(|| fetch_evidence(&client, view));
     let recorded = answer.await.map_err(UnconfirmedEvidence)?;
+    (client.check_comparison()).map_err(|error| UnconfirmedEvidence(error.into()))?;
     anyhow::ensure!(
         recorded.is_some_and(|recorded| recorded.evidence == file.evidence),
         "it needs a revoked node key, and is not what the nodes hold for view {view}"

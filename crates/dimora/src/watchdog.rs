@@ -151,6 +151,7 @@ async fn print_history(options: &Options, count: u64, output: Output) -> Result<
 async fn connect_observer(options: &Options) -> Result<(Client, View)> {
     let client = create_observer(options.cluster.create_context()?, options.timeout);
     let view = fetch_status(&client).await.view;
+    client.check_comparison()?;
     let view =
         view.ok_or_else(|| ExitStatus::Unknown.into_error("too few nodes report their view"))?;
     Ok((client, view))

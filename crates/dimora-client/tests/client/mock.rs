@@ -42,8 +42,10 @@ pub enum Lie {
     SlowUpdates,
     /// No lie, but this many queries for updates close their connection.
     InterruptedUpdates(u32),
-    /// No lie, but the next query for updates is refused.
-    RefusedUpdates,
+    /// No lie, but this many queries for updates are refused.
+    RefusedUpdates(u32),
+    /// No answer to a query for updates.
+    IgnoredUpdates,
     /// No lie, but every connection is closed.
     Unreachable,
     /// `NotReady` for every history query.
@@ -74,6 +76,8 @@ struct State {
     lost_receipt_neighbours: Option<[Vec<Arc<SignedRequest>>; 2]>,
     lies: [Option<Lie>; 4],
     updates: Vec<ClusterUpdate>,
+    /// The number of true updates that precede a forked one.
+    fork_index: usize,
     sent_update_count: usize,
     ignored_query_count: usize,
     history_query_counts: [usize; 4],
@@ -108,6 +112,7 @@ impl MockCluster {
             lost_receipt_neighbours: None,
             lies: [None; 4],
             updates: Vec::new(),
+            fork_index: 0,
             sent_update_count: 0,
             ignored_query_count: 0,
             history_query_counts: [0; 4],
@@ -204,6 +209,12 @@ impl MockCluster {
         updates.push(self.build_update(updates.last(), sequence, action, signers));
     }
 
+    /// A forked update continues the updates so far.
+    pub fn set_fork_index(&self) {
+        let state = &mut *self.state.lock().unwrap();
+        state.fork_index = state.updates.len();
+    }
+
     /// The node accepts connections under `key` from now on, and still signs with its first one.
     pub fn set_connection_key(&self, node: NodeId, key: SecretKey) {
         self.state.lock().unwrap().connection_keys[node.index()] = Some(key);
@@ -266,7 +277,8 @@ impl MockCluster {
         if let Some(Lie::ForkedUpdate(sequence)) = state.lies[node.index()] {
             let address = "127.0.0.1:1".parse().unwrap();
             let action = AdminAction::SetNodeAddress { node, address };
-            let update = self.build_update(None, sequence, action, [node, NodeId(1)]);
+            let previous = state.updates[..state.fork_index].last();
+            let update = self.build_update(previous, sequence, action, [node, NodeId(1)]);
             return Vec::from_iter((after_sequence < sequence).then_some(update));
         }
         if state.lies[node.index()] == Some(Lie::RevokedSigner) {
@@ -280,6 +292,7 @@ impl MockCluster {
         let mut state = self.state.lock().unwrap();
         let is_ignored = match (state.lies[node.index()], query) {
             (Some(Lie::SlowHistory(count)), NodeQuery::History(range)) => range.entry_count > count,
+            (Some(Lie::IgnoredUpdates), NodeQuery::Updates { .. }) => true,
             (_, NodeQuery::Status | NodeQuery::Updates { .. }) => false,
             (lie, _) => lie == Some(Lie::IgnoredHistory),
         };
@@ -289,7 +302,11 @@ impl MockCluster {
 
     fn refuse_updates(&self, node: NodeId) -> bool {
         let lie = &mut self.state.lock().unwrap().lies[node.index()];
-        lie.take_if(|it| *it == Lie::RefusedUpdates).is_some()
+        let Some(Lie::RefusedUpdates(remaining_count @ 1..)) = lie else {
+            return false;
+        };
+        *remaining_count -= 1;
+        true
     }
 
     fn interrupt_updates(&self, node: NodeId) -> bool {

@@ -374,21 +374,28 @@ async fn short_timeouts_do_not_end_the_comparison() {
     };
     let client = mock.create_client_with(1, config);
     // A busy host may need several attempts to get the fork from node 0.
+    let started_at = std::time::Instant::now();
+    let check_deadline = || assert!(started_at.elapsed().as_secs() < 300, "no result in 300 s");
     while client.cluster().chain().last_sequence() == 0 {
+        check_deadline();
         let result = client.get_status(NodeId(0)).await;
         if result.is_err_and(|it| it.to_string().contains("two valid continuations")) {
             break;
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    let _ = client.update_cluster().await;
+    while client.check_comparison().is_err() {
+        check_deadline();
+        let result = client.update_cluster().await;
+        result.expect_err("the client has followed the fork");
+    }
     let sequence = client.cluster().chain().last_sequence();
     assert_ne!(sequence, 100, "the client has followed the fork");
 }
 
 #[tokio::test]
 async fn comparison_is_repeated_if_the_lists_of_the_correct_nodes_are_interrupted() {
-    for lie in [Lie::InterruptedUpdates(1), Lie::RefusedUpdates] {
+    for lie in [Lie::InterruptedUpdates(1), Lie::RefusedUpdates(1)] {
         let mock = MockCluster::start().await;
         revoke_key(&mock, NodeId(1), 0);
         mock.set_lie(0, Lie::ForkedUpdate(100));
@@ -410,6 +417,142 @@ async fn hostile_node_that_never_ends_its_list_does_not_block_the_comparison() {
     let (client, stored_sequence) = create_storing_client(&mock);
     client.update_cluster().await.unwrap();
     assert_eq!(stored_sequence.load(Ordering::SeqCst), 1);
+}
+
+async fn expect_result_within<T>(duration: Duration, call: impl Future<Output = T>) -> T {
+    let result = tokio::time::timeout(duration, call).await;
+    result.expect("the call has ignored its timeout")
+}
+
+#[tokio::test]
+async fn unfinished_comparison_ends_a_call_with_a_retryable_error() {
+    let mock = MockCluster::start().await;
+    mock.add_update(AdminAction::SuspendBank { bank: BankId(3) });
+    (0..4).for_each(|index| mock.set_lie(index, Lie::RefusedUpdates(u32::MAX)));
+    let config = ClientConfig {
+        timeout: Duration::from_secs(1),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    let send = || client.send_transfer(create_transfer(1, 2, 1));
+    for _ in 0..2 {
+        let result = expect_result_within(Duration::from_secs(60), send()).await;
+        assert!(result.is_err_and(|error| error.is_retryable()));
+    }
+    (0..4).for_each(|index| mock.clear_lie(index));
+    let retry = async { while send().await.is_err() {} };
+    expect_result_within(Duration::from_secs(120), retry).await;
+}
+
+/// The list of node 1 has 30 s.
+#[tokio::test]
+async fn comparison_ends_at_a_weak_quorum_if_another_list_stalls() {
+    let mock = MockCluster::start().await;
+    mock.add_update(AdminAction::SuspendBank { bank: BankId(3) });
+    mock.set_lie(1, Lie::IgnoredUpdates);
+    mock.set_lie(2, Lie::Unreachable);
+    let config = ClientConfig {
+        connect_timeout: Duration::from_secs(60),
+        timeout: Duration::from_secs(2),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    let retry = async { while client.update_cluster().await.is_err() {} };
+    expect_result_within(Duration::from_secs(29), retry).await;
+}
+
+/// The correct nodes accept a connection, and miss the timeout of the request for updates.
+#[tokio::test]
+async fn false_ledger_without_updates_is_compared_with_distant_nodes() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::RevokedSigner);
+    let config = ClientConfig {
+        connector: Arc::new(SlowHandshakeConnector),
+        connect_timeout: Duration::from_secs(60),
+        timeout: Duration::from_secs(1),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    if let Ok(answer) = client.send_transfer(create_transfer(1, 2, 1)).await {
+        assert_eq!(answer.value.status, TransferStatus::Settled);
+    }
+}
+
+/// Connects at once, and delays the first bytes to and from all nodes but node 0 by 3 s.
+struct SlowHandshakeConnector;
+
+impl Connector for SlowHandshakeConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        if endpoint.node == NodeId(0) {
+            return TcpConnector.connect(endpoint, channel);
+        }
+        let (endpoint, (stream, mut relay)) = (endpoint.clone(), tokio::io::duplex(1 << 16));
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            if let Ok(mut socket) = TcpConnector.connect(&endpoint, channel).await {
+                let _ = tokio::io::copy_bidirectional(&mut relay, &mut socket).await;
+            }
+        });
+        Box::pin(async { Ok(Box::new(stream) as _) })
+    }
+}
+
+/// Known issue: a client that gets no correct node's list cannot tell that a key is revoked.
+#[tokio::test]
+#[should_panic(expected = "former node keys have forged the outcome")]
+async fn false_ledger_without_updates_is_refused_if_no_correct_node_answers() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::RevokedSigner);
+    (1..4).for_each(|index| mock.set_lie(index, Lie::Unreachable));
+    let (client, _) = create_storing_client(&mock);
+    let answer = client.send_transfer(create_transfer(1, 2, 1)).await;
+    let is_forged = answer.is_ok_and(|it| it.value.status != TransferStatus::Settled);
+    assert!(!is_forged, "former node keys have forged the outcome");
+}
+
+/// Each former address leads to node 0 at once, and each current one to its node after 1 s.
+struct FormerAddressConnector(ClusterFile);
+
+impl Connector for FormerAddressConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        Box::pin(async move {
+            let mut node = NodeId(0);
+            if endpoint.address.starts_with("moved") {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                node = endpoint.node;
+            }
+            let endpoints = Endpoint::list_for_node(&self.0, node);
+            TcpConnector.connect(&endpoints[0], channel).await
+        })
+    }
+}
+
+#[tokio::test]
+async fn lists_from_former_addresses_do_not_end_the_comparison() {
+    let mock = MockCluster::start().await;
+    for node in [1, 2, 3].map(NodeId) {
+        let address = format!("moved{node}.example:1").parse().unwrap();
+        mock.add_update(AdminAction::SetNodeAddress { node, address });
+    }
+    let connector = Arc::new(FormerAddressConnector(mock.cluster.file.clone()));
+    let (client, _) = create_storing_client(&mock);
+    client.update_cluster().await.unwrap();
+    let context = ClusterContext::new(ClusterFile::clone(&client.cluster()));
+    mock.set_fork_index();
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::ForkedUpdate(100));
+    let config = ClientConfig {
+        connector,
+        timeout: Duration::from_secs(60),
+        connect_timeout: Duration::from_secs(60),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_in(context, 1, config);
+    let _ = client.get_status(NodeId(0)).await;
+    let result = client.update_cluster().await;
+    result.expect_err("the client has followed the fork");
 }
 
 /// The updates take 6 s, and a node may be silent for 3.5 s.

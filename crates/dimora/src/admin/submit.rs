@@ -22,6 +22,7 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::options::ClientOptions;
 use crate::output::{Output, print_diagnostic};
+use crate::status::create_observer;
 
 #[derive(Args)]
 pub struct SubmitOptions {
@@ -49,6 +50,7 @@ impl SubmitOptions {
         };
         let copies = read_copies(&self.files, &context.cluster())?;
         let start = self.read_next_sequence(&context, &copies[0]).await;
+        create_observer(context.clone(), self.client.timeout).check_comparison()?;
         let height = find_executed_height(&copies[0], &context.cluster());
         let (client, next_sequence) = match (start, height) {
             (Ok(start), _) => start,

@@ -63,7 +63,9 @@ impl UpdateOptions {
         let mut client = create_observer(context.clone(), self.timeout);
         let mut result = client.update_cluster().await;
         if result.is_err() && get_last_sequence() > initial_sequence {
-            store_updates(&context.cluster(), path)?;
+            if client.check_comparison().is_ok() {
+                store_updates(&context.cluster(), path)?;
+            }
             // Each node sends its own copy of the updates before its answer, which can fill a slow
             // downlink until the timeout. New connections ask only for those that are still missing.
             client = create_observer(context.clone(), self.timeout);
@@ -73,6 +75,7 @@ impl UpdateOptions {
             // The error below says more than this timeout does.
             let _ = client.wait_for_update(last.command.sequence).await;
         }
+        client.check_comparison()?;
         let cluster = ClusterFile::clone(&client.cluster());
         // Even one node's updates are proven, and they may hold the other nodes' addresses.
         store_updates(&cluster, path)?;

@@ -52,7 +52,10 @@ impl Command {
             let client = create_observer(context.clone(), self.timeout);
             let report = fetch_report(&client, self.history).await;
             let is_complete = report.is_complete() && (!self.history || report.has_all_history());
-            if is_complete || self.wait.is_none_or(|wait| started_at.elapsed() >= wait) {
+            let comparison = client.check_comparison();
+            let is_last = self.wait.is_none_or(|wait| started_at.elapsed() >= wait);
+            if (is_complete && comparison.is_ok()) || is_last {
+                comparison?;
                 break report;
             }
             tokio::time::sleep(WAIT_POLL_INTERVAL).await;
