@@ -38,3 +38,5 @@ In all rows but the first, syncs stay at 2.1, 3 or 4 s, the restart or pause com
 Both thresholds remove the replacements, but let a hostile node end a correct primary's view beside one correct node's restart, and a resignation has no cooldown. Uptimes cannot tell the two cases apart: in each, two peers announce a restart, and the third has not yet prepared.
 
 **Test.** `slow_clusters::voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` is expected to fail. Its assertion holds with either threshold.
+
+**Without a hostile node.** The same model showed it on real nodes with a peer that recovers from an empty disk (two replacements within 25 s, in 5 of 5 runs with syncs of 2.7 to 3 s), and with a peer whose round trip is 2 to 4 s (one replacement in 4 of 4 runs). Both count as peers that will prepare. Leaving out recovering peers was not attempted, and would not cover the other two cases.

@@ -32,6 +32,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bug-copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
 | A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bug-unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
 | A moved archive before a lost block | Only the hash chain proves its segments (`bug-archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
+| An archive that hangs | One thread does all maintenance, without a timeout. A bounded wait at the stop and an early reset of the gauge both failed (`bug-hung-archive-blocks-maintenance.md`) | `the_maintenance_continues_while_the_archive_hangs` |
 | A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
 | A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
 | The usable start after two losses skips stored entries | A second search in the client did not correct it. The node's time bound is late (`bug-lost-entries-as-prefix.md`) | `pruning_error_skips_no_stored_entry_between_two_losses` |
@@ -45,7 +46,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A slow primary beside late backups | Two other measures of the lag replaced it, and correct primaries too (`bug-slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
 | A slow primary between frequent slow syncs | The memory of slow syncs is cut to one sync. Without any, correct primaries are replaced (`bug-sudden-slow-syncs.md`) | `slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs` |
 | An onset of slow syncs before a proposal | Fixed up to 2.8 s. A later `request_age` also keeps a silent primary longer (`bug-onset-before-a-proposal.md`) | `syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view` |
-| Restarts after slow syncs beside a hostile node | Two other thresholds removed the replacements, but let a hostile node end a view beside one correct node's restart (`bug-restart-after-slow-syncs.md`) | `voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` |
+| Restarts after slow syncs beside a hostile node | Two other thresholds removed the replacements, but let a hostile node end a view beside one correct node's restart. A recovering or distant peer has the same effect, and leaving out the first was not attempted (`bug-restart-after-slow-syncs.md`) | `voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bug-slow-voter-replaces-masters.md`, `bug-primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
 | Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bug-waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bug-large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bug-slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
