@@ -25,6 +25,9 @@ use crate::session::Session;
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_LIST_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// What a wait adds to the timeouts of silent addresses.
+const WAIT_MARGIN: Duration = Duration::from_secs(1);
+
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The pause before a refused page is requested again, on the same connection.
 const REFUSAL_DELAY: Duration = Duration::from_millis(50);
@@ -53,6 +56,12 @@ pub(crate) async fn wait_for_comparison(session: &Arc<Session>, deadline: Instan
         let task = tokio::spawn(async move { compare_updates(&session).await });
         let _ = timeout_at(deadline, task).await;
     }
+}
+
+/// Returns a wait that covers a silent current address and then a silent former one.
+pub(crate) fn compute_wait_timeout(session: &Session) -> Duration {
+    let dial_timeout = compute_step_timeout(session).saturating_mul(2);
+    (session.timeout).max(dial_timeout.saturating_add(WAIT_MARGIN))
 }
 
 /// Asks for the lists although no update has arrived, since a false ledger on former node keys needs
@@ -102,17 +111,20 @@ async fn compare_with_nodes(session: &Session, list_timeout: Duration) -> bool {
     let committee = session.context.initial_cluster.committee();
     let ask_node = |node| compare_with_node(session, node, list_timeout);
     let mut results: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
-    let (mut compared_count, mut interrupted_count) = (0, 0);
-    // f+1 lists include a correct node's. That node may lag, so the others get half of the timeout.
+    let (mut last_sequences, mut interrupted_count) = (Vec::new(), 0);
+    // f+1 lists that reach the last adopted update include a correct node's. That node may lack later
+    // updates, so the others get half of the timeout.
     let mut grace_period = pin!(sleep(session.timeout / 2));
-    while compared_count < committee.quorum() {
+    while last_sequences.len() < committee.quorum() {
+        let adopted_sequence = session.context.cluster().chain().last_sequence();
+        let current_count = (last_sequences.iter().filter(|it| **it >= adopted_sequence)).count();
         let result = tokio::select! {
             biased;
             result = results.next() => result,
-            () = &mut grace_period, if compared_count >= committee.weak_quorum() => None,
+            () = &mut grace_period, if current_count >= committee.weak_quorum() => None,
         };
         match result {
-            Some(Ok(())) => compared_count += 1,
+            Some(Ok(sequence)) => last_sequences.push(sequence),
             Some(Err(ListError::Interrupted)) => interrupted_count += 1,
             Some(Err(ListError::Unavailable)) => {}
             None => break,
@@ -121,12 +133,16 @@ async fn compare_with_nodes(session: &Session, list_timeout: Duration) -> bool {
             return true;
         }
     }
-    compared_count >= committee.weak_quorum() || interrupted_count < committee.weak_quorum()
+    last_sequences.len() >= committee.weak_quorum() || interrupted_count < committee.weak_quorum()
 }
 
 /// Each round trip has the timeout of a retry, since the comparison is made only once.
+fn compute_step_timeout(session: &Session) -> Duration {
+    MIN_STEP_TIMEOUT.max(session.connect_timeout.saturating_mul(2))
+}
+
 async fn connect_to_source(session: &Session, endpoints: &[Endpoint]) -> Option<UpdateSource> {
-    let step_timeout = MIN_STEP_TIMEOUT.max(session.connect_timeout.saturating_mul(2));
+    let step_timeout = compute_step_timeout(session);
     let progress = Notify::new();
     let connection =
         UpdateSource::connect_with_progress(&session.dialer, endpoints, || progress.notify_one());
@@ -144,7 +160,7 @@ async fn compare_with_node(
     session: &Session,
     node: NodeId,
     list_timeout: Duration,
-) -> Result<(), ListError> {
+) -> Result<u64, ListError> {
     let compare_at = async |endpoints: &[Endpoint]| {
         let source = (connect_to_source(session, endpoints).await).ok_or(ListError::Unavailable)?;
         let result = timeout(list_timeout, compare_list(session, node, source)).await;
@@ -160,11 +176,12 @@ async fn compare_with_node(
     }
 }
 
+/// Returns the sequence number at which the node's list ends.
 async fn compare_list(
     session: &Session,
     node: NodeId,
     mut source: UpdateSource,
-) -> Result<(), ListError> {
+) -> Result<u64, ListError> {
     let (context, initial) = (&session.context, &session.context.initial_cluster);
     let mut sequence = initial.chain().last_sequence();
     let (mut updates, mut verified) = (Vec::new(), ClusterFile::clone(initial));
@@ -201,7 +218,7 @@ async fn compare_list(
         }
         if !is_contained {
             context.record_fork(node);
-            return Ok(());
+            return Ok(sequence);
         }
     }
     // A receipt names only the previous command, so true updates can follow a false one that changes a
@@ -218,7 +235,7 @@ async fn compare_list(
             context.record_fork(node);
         }
     }
-    Ok(())
+    Ok(sequence)
 }
 
 /// Returns true if `updates` start with the permanent changes of `prefix`. Two true lists can differ in

@@ -20,7 +20,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::Client;
 use crate::connection::ConnectionId;
 use crate::error::{ClientError, NodeFailure, NodeFailures};
-use crate::forks::{build_timeout_error, compare_updates, probe_slow_nodes, wait_for_comparison};
+use crate::forks::{
+    build_timeout_error, compare_updates, compute_wait_timeout, probe_slow_nodes,
+    wait_for_comparison,
+};
 use crate::session::Session;
 
 /// Nodes need about a round trip to collect the signatures of an update's receipt.
@@ -61,7 +64,8 @@ impl Client {
             let context = &self.session().context;
             let (previous, previous_check) = (self.cluster(), context.check_fork());
             let result = ask_nodes().await;
-            wait_for_comparison(self.session(), Instant::now() + self.timeout()).await;
+            let deadline = Instant::now() + compute_wait_timeout(self.session());
+            wait_for_comparison(self.session(), deadline).await;
             if context.has_uncompared_updates() {
                 return result;
             }

@@ -461,6 +461,61 @@ async fn comparison_ends_at_a_weak_quorum_if_another_list_stalls() {
     expect_result_within(Duration::from_secs(29), retry).await;
 }
 
+/// Reaches node 0. All other addresses are silent.
+struct SilentAddressConnector;
+
+impl Connector for SilentAddressConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        match endpoint.node {
+            NodeId(0) => TcpConnector.connect(endpoint, channel),
+            _ => Box::pin(std::future::pending()),
+        }
+    }
+}
+
+/// `dimora status` sets both timeouts, so a silent address delays the comparison by twice `timeout`.
+#[tokio::test]
+async fn wait_for_the_comparison_covers_silent_addresses() {
+    let mock = MockCluster::start().await;
+    mock.add_update(AdminAction::SuspendBank { bank: BankId(3) });
+    let config = ClientConfig {
+        connector: Arc::new(SilentAddressConnector),
+        connect_timeout: Duration::from_secs(5),
+        timeout: Duration::from_secs(5),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    let get_status = async { while client.get_status(NodeId(0)).await.is_err() {} };
+    expect_result_within(Duration::from_secs(120), get_status).await;
+    client.repeat_until_nodes_are_stable(|| async {}).await;
+    client.check_comparison().unwrap();
+    assert_eq!(client.cluster().chain().last_sequence(), 1);
+}
+
+/// Node 3 has an empty list, and nodes 1 and 2 send theirs after the grace period of 1 s.
+#[tokio::test]
+async fn list_of_a_lagging_node_does_not_end_the_comparison() {
+    let mock = MockCluster::start().await;
+    revoke_key(&mock, NodeId(1), 0);
+    mock.set_lie(0, Lie::ForkedUpdate(100));
+    (1..3).for_each(|index| mock.set_lie(index, Lie::RefusedUpdates(60)));
+    mock.set_lie(3, Lie::RevokedSigner);
+    let config = ClientConfig {
+        connect_timeout: Duration::from_secs(60),
+        timeout: Duration::from_secs(2),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    let _ = client.get_status(NodeId(0)).await;
+    client.repeat_until_nodes_are_stable(|| async {}).await;
+    let is_forked = client.cluster().chain().last_sequence() == 100;
+    let is_trusted = client.check_comparison().is_ok();
+    assert!(
+        !(is_forked && is_trusted),
+        "the client has followed the fork"
+    );
+}
+
 /// The correct nodes accept a connection, and miss the timeout of the request for updates.
 #[tokio::test]
 async fn false_ledger_without_updates_is_compared_with_distant_nodes() {
