@@ -9,6 +9,6 @@ Tests showed the same mistake in `backup create` and `verify ledger` without `--
 
 **Fix.** They start after the last gap in which `archive-list` has a segment, if the segment before that gap is intact. Pruning and the move already go by each segment's location.
 
-**Tests.** `a_restore_carries_the_votes_after_a_repair_on_the_data_disk`, the three `*_starts_after_the_archived_blocks`, and `a_replaced_key_is_accepted_if_the_state_must_be_rebuilt_across_archived_blocks`.
+**Tests.** `a_restore_carries_the_votes_after_a_repair_on_the_data_disk`, the two `*_starts_after_the_archived_blocks`, and `a_replaced_key_is_accepted_if_the_state_must_be_rebuilt_across_archived_blocks`.
 
-**Cost.** One more scan of a segment if there is such a gap. Without `--archive`, the tools skip the segments before it.
+**Cost.** One more scan of a segment if there is such a gap. Without `--archive`, `backup create` and `verify ledger` skip the segments before it. A restore did too: see `bug-restore-drops-unarchived-segments.md`.

@@ -151,6 +151,12 @@ pub enum StorageError {
          previous data directory: use a newer backup"
     )]
     OutdatedBackup(Height),
+    #[error(
+        "the restore would drop the data directory's segments with the first heights {0:?}, which \
+         precede archived blocks and may be the only intact copies: move those `segment-*.log` \
+         files into the archive directory first"
+    )]
+    UnarchivedSegments(Vec<Height>),
     #[error("a snapshot and a full backup cannot replace each other: use a new directory")]
     OtherScope,
     #[error(

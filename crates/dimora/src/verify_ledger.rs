@@ -85,6 +85,7 @@ pub fn report_failure(
             | StorageError::NonEmptyTarget(_)
             | StorageError::LostVotes
             | StorageError::OutdatedBackup(_)
+            | StorageError::UnarchivedSegments(_)
             | StorageError::NoSpace { .. }
             | StorageError::Cancelled,
         ) => ExitStatus::BadInput,

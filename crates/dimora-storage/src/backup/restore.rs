@@ -119,7 +119,6 @@ pub(crate) fn restore_in_place(
         .iter()
         .rfind(|it| **it <= report.last_height + 1);
     let is_superseded = |name: &String| match SEGMENT_NAMES.parse_name(name) {
-        Some(height) if height < report.first_height => false,
         Some(height) => report.cut_block_count == 0 || Some(&height) < last_kept,
         None if name == MANIFEST_NAME || name.starts_with(IDENTITY_NAME) => true,
         None => report.checkpoint_height == 0 && !name.starts_with(crate::journal::JOURNAL_NAME),
@@ -146,8 +145,15 @@ fn build_directory(
     let previous = previous.map(|disk| PreviousDirectory::open(target.with_disk(disk)));
     let previous = previous.transpose()?;
     let log = LogReader::open(source.clone(), None)?;
-    log.exclude_segments_before_archived()?;
+    // No hash chain ties the source's segments before a gap to a certificate.
+    let mut dropped_heights = log.exclude_segments_before_archived()?;
     let first_height = log.get_first_height();
+    if let Some(previous) = previous.as_ref().filter(|_| dropped_heights.is_empty()) {
+        dropped_heights = previous.list_unarchived_segments(first_height);
+    }
+    if !dropped_heights.is_empty() {
+        return Err(StorageError::UnarchivedSegments(dropped_heights).into());
+    }
     let mut state = match StoredState::read(source, cluster) {
         _ if first_height == 1 && options.checks_every_block => None,
         result => result?,

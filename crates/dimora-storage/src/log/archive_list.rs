@@ -113,7 +113,8 @@ impl ArchiveList {
 impl LogReader {
     /// For a log that is opened without its archive: leaves out the segments that precede archived
     /// blocks, so that the rest is contiguous. A repair writes such segments while the archive is full.
-    pub fn exclude_segments_before_archived(&self) -> Result<()> {
+    /// Returns their first heights. The archive may lack their blocks, so a restore must not drop them.
+    pub fn exclude_segments_before_archived(&self) -> Result<Vec<Height>> {
         let heights = self.list_segments();
         let listed = read_list(&self.directory)?;
         for pair in heights.windows(2).rev() {
@@ -123,11 +124,11 @@ impl LogReader {
             // The list may be outdated, and damage must not pass for archived blocks.
             let scan = tolerate_damage(self.scan_segment(pair[0]))?;
             if scan.is_some_and(|it| it.check_sealed().is_ok() && it.last_height() + 1 < pair[1]) {
-                let earlier_heights = heights.iter().take_while(|it| **it < pair[1]);
-                earlier_heights.for_each(|height| self.forget_segment(*height));
-                break;
+                let earlier_heights = &heights[..heights.partition_point(|it| *it < pair[1])];
+                (earlier_heights.iter()).for_each(|height| self.forget_segment(*height));
+                return Ok(earlier_heights.to_vec());
             }
         }
-        Ok(())
+        Ok(Vec::new())
     }
 }

@@ -75,7 +75,7 @@ impl LogReader {
     /// For a tool: keeps only the segments that the node has checked, and those that it would adopt.
     pub fn select_archived_segments(&self) -> Result<()> {
         let Some(archive) = &self.archive else {
-            return self.exclude_segments_before_archived();
+            return self.exclude_segments_before_archived().map(drop);
         };
         let mut unchecked_heights =
             super::ArchiveList::read(&self.directory, archive)?.unchecked_heights;

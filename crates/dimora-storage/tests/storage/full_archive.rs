@@ -100,6 +100,17 @@ impl Node {
     }
 }
 
+fn list_segment_heights(disk: &SimulatedDisk) -> Vec<u64> {
+    let parse_name = |name: &String| name.strip_prefix("segment-")?.get(..12)?.parse().ok();
+    let names = list_files(disk, ".log");
+    names.iter().filter_map(parse_name).collect()
+}
+
+fn check_first_segment_is_named(result: Result<(), VerifyError>) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("with the first heights [1]"), "{message}");
+}
+
 fn archive_segments(store: &Store) -> Result<(), StorageError> {
     let retention = Retention::Archive {
         local_segment_count: 0,
@@ -261,9 +272,51 @@ fn a_backup_without_the_archive_starts_after_the_archived_blocks() {
 }
 
 #[test]
-fn a_restore_of_a_data_directory_starts_after_the_archived_blocks() {
+fn a_restore_carries_the_blocks_that_only_the_data_disk_holds() {
+    let heights = list_segment_heights(&Node::with_full_archive().archive.inner);
+    // The repaired segment continues the backup, or follows a gap.
+    for index in [0, 1] {
+        let node = Node::with_full_archive();
+        let name = format!("segment-{:012}.log", heights[index]);
+        flip_bit(&node.archive.inner, &name, 1000);
+        node.data.set_available_percent(50);
+        let reader = node.open_store(1).unwrap().reader;
+        assert_eq!(node.script.repair_store(&reader), 1);
+        drop(reader);
+        let backup = create_copy(&node.script, 1, BackupScope::Full);
+        let disk = restore_with_votes(&node.script, &backup, &node.data.inner).unwrap();
+        assert!(heights[1] > 2 && heights.len() > 2);
+        assert!(list_segment_heights(&disk).contains(&heights[index].max(2)));
+        assert_eq!(list_files(&disk, ".tmp"), Vec::<String>::new());
+
+        node.archive.set_available_percent(50);
+        let options = node.create_options(create_owner(1));
+        let store = Store::open(Arc::new(disk), &node.script.cluster.file, options).unwrap();
+        assert!(!store.recovered.is_damaged);
+        // No block comes from a peer.
+        assert_eq!(node.script.repair_store(&store.reader), 0);
+        for height in 1..=30 {
+            assert!(store.reader.read_block(height).unwrap().is_some());
+        }
+    }
+}
+
+#[test]
+fn a_restore_from_a_snapshot_refuses_to_drop_segments_before_the_archived_blocks() {
+    let (node, _) = Node::with_repair_on_data_disk();
+    let backup = create_copy(&node.script, 30, BackupScope::Snapshot);
+    let restore = || restore_with_votes(&node.script, &backup, &node.data.inner);
+    check_first_segment_is_named(restore().map(drop));
+    node.data.remove_file(FIRST_SEGMENT_NAME).unwrap();
+    restore().unwrap();
+}
+
+#[test]
+fn a_restore_of_a_data_directory_refuses_to_drop_segments_before_the_archived_blocks() {
     let (node, expected_height) = Node::with_repair_on_data_disk();
     node.add_last_certificate();
+    check_first_segment_is_named(restore_disk(&node.script, &node.data.inner, true).map(drop));
+    node.data.remove_file(FIRST_SEGMENT_NAME).unwrap();
     let (_, report) = restore_disk(&node.script, &node.data.inner, true).unwrap();
     assert_eq!(report.first_height, expected_height);
 }

@@ -1,0 +1,14 @@
+# A restore dropped segments that only the data disk held
+
+**Found by** a model that tested the archive on real nodes.
+
+**Symptom.** With a full archive, a repaired segment went to the data disk, and the peers pruned its blocks later. `backup restore --previous` from an older backup exited with 0 without it, and the node never executed those blocks.
+
+**Cause.** A regression of `bug-segments-before-archived-blocks.md`. The restore skipped every segment before the last archived gap, although a segment is there because the archive lacks it or holds it damaged.
+
+**Fix.** `--previous` also carries over those segments' blocks after the backup, and the scrub fills the gaps from the archive. The restore refuses, and names the segments, if they start before the backup's first block or are in the restored copy itself.
+The other callers drop nothing: `backup create` warns of the blocks that it lacks, `verify ledger` prints its first block, and the key check of a start only reads.
+
+**Tests.** `a_restore_carries_the_blocks_that_only_the_data_disk_holds` and the two `*_refuses_to_drop_segments_before_the_archived_blocks`.
+
+**Cost.** One more scan of each such segment. In the refused cases, which include a start on an unchecked copy of such a directory, the operator must first move the segments into the archive.
