@@ -8,4 +8,4 @@
 
 **Tests.** `a_node_starts_with_a_read_only_archive`, `only_a_read_only_file_system_is_opened_without_write_access`.
 
-**Cost.** On a read-only data disk, the error comes at the first write instead of the first open. A damaged segment of a read-only archive is not repaired until it is writable.
+**Cost.** On a read-only data disk, the error comes at the first write instead of the first open.

@@ -61,8 +61,8 @@ impl Maintenance {
         self.write_segment(directory, heights, committee, source)
     }
 
-    /// If `directory` is the archive and is full, it writes to the data directory, from which the
-    /// retention moves the segment later.
+    /// If `directory` is the archive and is full or read-only, it writes to the data directory, from
+    /// which the retention moves the segment later.
     pub(super) fn write_segment(
         &mut self,
         directory: &DataDirectory,
@@ -72,10 +72,15 @@ impl Maintenance {
     ) -> Result<(), RepairError> {
         let log = self.reader.log.clone();
         let result = self.write_blocks(directory, heights.clone(), committee, source);
-        remove_temporary_segment(directory, heights.start)?;
-        if matches!(&result, Err(RepairError::Storage(error)) if error.is_out_of_space())
-            && !std::ptr::eq(directory, &log.directory)
-        {
+        let is_read_only =
+            matches!(&result, Err(RepairError::Storage(error)) if error.is_read_only());
+        // A read-only file system refuses the removal too. A later start removes the files.
+        if !is_read_only {
+            remove_temporary_segment(directory, heights.start)?;
+        }
+        let is_full =
+            matches!(&result, Err(RepairError::Storage(error)) if error.is_out_of_space());
+        if (is_full || is_read_only) && !std::ptr::eq(directory, &log.directory) {
             let reserve_bytes = self.compute_reserve_bytes(&heights);
             if check_space(&log.directory, 0, Some(reserve_bytes)).is_ok() {
                 return self.write_segment(&log.directory, heights, committee, source);

@@ -342,6 +342,23 @@ fn a_node_starts_with_a_read_only_archive() {
 }
 
 #[test]
+fn segments_of_a_read_only_archive_are_repaired_and_adopted_on_the_data_disk() {
+    for is_damaged in [true, false] {
+        let node = Node::with_full_archive();
+        match is_damaged {
+            true => flip_bit(&node.archive.inner, FIRST_SEGMENT_NAME, 1000),
+            false => node.remove_archive_list(),
+        }
+        node.archive.set_read_only();
+        node.data.set_available_percent(50);
+        let reader = node.open_store(1).unwrap().reader;
+        assert_eq!(node.script.repair_store(&reader) > 0, is_damaged);
+        assert!(node.has_local_first_segment());
+        node.script.check_reads(&reader);
+    }
+}
+
+#[test]
 fn a_failed_step_out_of_turn_does_not_invalidate_the_scrub_pass() {
     let node = Node::with_full_archive();
     node.remove_archive_list();
