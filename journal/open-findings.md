@@ -39,7 +39,8 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A statement from the named start fails at a later loss | Not attempted. A statement cannot show a gap, and a later start would skip stored entries | `statement_from_the_named_start_is_readable_after_two_losses` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
 | A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bug-refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
-| A stale cluster file | Fixed for a client that reaches a correct node (`bug-stale-file-forks.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
+| A stale cluster file | Fixed for a client that gets a current correct node's list (`bug-stale-file-forks.md`, `bug-fork-beside-lagging-node.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
+| A stale file times out beside a stalled node and a dead address | Ending the comparison at f+1 lists fixed it, but let a fork be stored in both variants, and was undone (`bug-fork-beside-lagging-node.md`) | `stale_file_is_updated_in_time_beside_a_stalled_list_and_a_dead_address` |
 | A false ledger that sends no update | Fixed while f+1 nodes accept connections and a correct one completes its handshake (`bug-false-ledger-without-updates.md`). Former addresses: read, not run | `false_ledger_without_updates_is_refused_if_no_correct_node_answers` |
 | Each node sends a stale client its own copy of the updates | `cluster update` asks again, and succeeds at 0.5 Mbit/s. Fewer copies were not attempted (`bug-updates-on-a-slow-downlink.md`) | `stale_client_receives_at_most_two_copies_of_its_updates` |
 | A bank's round trip of 2 s | Silence cannot be told from an outage within 3 s (`bug-distant-bank-gets-no-quorum.md`) | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum` |

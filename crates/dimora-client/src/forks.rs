@@ -5,7 +5,6 @@
 //! nodes at the file's own addresses have been asked for theirs. Nothing tells which of two valid lists
 //! is true, so the context then refuses all nodes.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -111,20 +110,11 @@ async fn compare_with_nodes(session: &Session, list_timeout: Duration) -> bool {
     let committee = session.context.initial_cluster.committee();
     let ask_node = |node| compare_with_node(session, node, list_timeout);
     let mut results: FuturesUnordered<_> = committee.nodes().map(ask_node).collect();
-    let (mut last_sequences, mut interrupted_count) = (Vec::new(), 0);
-    // f+1 lists that reach the last adopted update include a correct node's. That node may lack later
-    // updates, so the others get half of the timeout.
-    let mut grace_period = pin!(sleep(session.timeout / 2));
-    while last_sequences.len() < committee.quorum() {
-        let adopted_sequence = session.context.cluster().chain().last_sequence();
-        let current_count = (last_sequences.iter().filter(|it| **it >= adopted_sequence)).count();
-        let result = tokio::select! {
-            biased;
-            result = results.next() => result,
-            () = &mut grace_period, if current_count >= committee.weak_quorum() => None,
-        };
-        match result {
-            Some(Ok(sequence)) => last_sequences.push(sequence),
+    let (mut list_count, mut interrupted_count) = (0, 0);
+    // f+1 lists do not suffice: a hostile node can copy a lagging node's list, and send its fork later.
+    while list_count < committee.quorum() {
+        match results.next().await {
+            Some(Ok(())) => list_count += 1,
             Some(Err(ListError::Interrupted)) => interrupted_count += 1,
             Some(Err(ListError::Unavailable)) => {}
             None => break,
@@ -133,7 +123,7 @@ async fn compare_with_nodes(session: &Session, list_timeout: Duration) -> bool {
             return true;
         }
     }
-    last_sequences.len() >= committee.weak_quorum() || interrupted_count < committee.weak_quorum()
+    list_count >= committee.weak_quorum() || interrupted_count < committee.weak_quorum()
 }
 
 /// Each round trip has the timeout of a retry, since the comparison is made only once.
@@ -160,7 +150,7 @@ async fn compare_with_node(
     session: &Session,
     node: NodeId,
     list_timeout: Duration,
-) -> Result<u64, ListError> {
+) -> Result<(), ListError> {
     let compare_at = async |endpoints: &[Endpoint]| {
         let source = (connect_to_source(session, endpoints).await).ok_or(ListError::Unavailable)?;
         let result = timeout(list_timeout, compare_list(session, node, source)).await;
@@ -176,12 +166,11 @@ async fn compare_with_node(
     }
 }
 
-/// Returns the sequence number at which the node's list ends.
 async fn compare_list(
     session: &Session,
     node: NodeId,
     mut source: UpdateSource,
-) -> Result<u64, ListError> {
+) -> Result<(), ListError> {
     let (context, initial) = (&session.context, &session.context.initial_cluster);
     let mut sequence = initial.chain().last_sequence();
     let (mut updates, mut verified) = (Vec::new(), ClusterFile::clone(initial));
@@ -218,7 +207,7 @@ async fn compare_list(
         }
         if !is_contained {
             context.record_fork(node);
-            return Ok(sequence);
+            return Ok(());
         }
     }
     // A receipt names only the previous command, so true updates can follow a false one that changes a
@@ -235,7 +224,7 @@ async fn compare_list(
             context.record_fork(node);
         }
     }
-    Ok(sequence)
+    Ok(())
 }
 
 /// Returns true if `updates` start with the permanent changes of `prefix`. Two true lists can differ in

@@ -44,6 +44,8 @@ pub enum Lie {
     InterruptedUpdates(u32),
     /// No lie, but this many queries for updates are refused.
     RefusedUpdates(u32),
+    /// No lie, but the node has only this many of the true updates.
+    LaggingUpdates(usize),
     /// No answer to a query for updates.
     IgnoredUpdates,
     /// No lie, but every connection is closed.
@@ -283,6 +285,10 @@ impl MockCluster {
         }
         if state.lies[node.index()] == Some(Lie::RevokedSigner) {
             return Vec::new();
+        }
+        if let Some(Lie::LaggingUpdates(count)) = state.lies[node.index()] {
+            let updates = state.updates[..count].iter();
+            return updates.skip(after_sequence as usize).cloned().collect();
         }
         state.sent_update_count += state.updates.len().saturating_sub(after_sequence as usize);
         (state.updates.iter().skip(after_sequence as usize).cloned()).collect()
