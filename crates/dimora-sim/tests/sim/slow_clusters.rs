@@ -819,3 +819,43 @@ fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_on
         "correct primaries are replaced beside a hostile node: {replacements:?}"
     );
 }
+
+/// All 7 nodes lose power in the cooldown, and the next primary returns `start_delay` after the others.
+/// Returns the rules under which views have ended since.
+fn restart_with_late_successor(start_delay: Duration) -> Result<Vec<Option<Rule>>, Violation> {
+    let mut simulation = start_steady_load(7)?;
+    start_cooldown(&mut simulation)?;
+    simulation.run_for(from_s(3))?;
+    // At this rate the power loss leaves an unprepared proposal, over which the primary resigns.
+    simulation.start_load(Load::new(200.0));
+    simulation.run_for(from_s(1))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Lag)]);
+    let successor = simulation.committee().get_master_primary(View(2));
+    for node in list_nodes(&simulation) {
+        let downtime = from_s(7) + start_delay * u32::from(node == successor);
+        simulation.restart_node(node, CrashKind::PowerLoss, downtime);
+    }
+    simulation.run_for(from_s(12))?;
+    simulation.check_progress(from_s(5))?;
+    Ok(list_rules(&simulation).split_off(1))
+}
+
+#[test]
+fn power_loss_in_the_cooldown_ends_one_view_by_resignation() -> TestResult {
+    let rules = restart_with_late_successor(Duration::ZERO)?;
+    assert_eq!(rules, [Some(Rule::Resignation)]);
+    Ok(())
+}
+
+/// `unreachable` waits for 2 s after a quorum returns, but the new-view timeout does not.
+#[test]
+#[should_panic(expected = "a successor that is starting is replaced under no_progress")]
+fn successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown() {
+    let rules = restart_with_late_successor(from_ms(1500)).unwrap();
+    assert_eq!(rules[0], Some(Rule::Resignation));
+    assert!(
+        !rules.contains(&Some(Rule::NoProgress)),
+        "a successor that is starting is replaced under no_progress: {rules:?}"
+    );
+    assert_eq!(rules.len(), 1, "{rules:?}");
+}
