@@ -1,7 +1,7 @@
 # Open findings after rule version 3
 
 Models tested each area anew, and then each group of fixes. **Nearly every tester found something, and most found a fault in a fix**, so expect more. Each fixed
-bug has a `bug-*.md` entry. This entry lists what is open; the README describes it for users. Every test named here runs, and is expected to fail.
+bug has a `bug-*.md` entry. This entry lists what is open; the README describes it for users. Every test in the table runs, and is expected to fail.
 
 | finding | what was tried | test |
 |---|---|---|
@@ -49,6 +49,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 | A slow primary between frequent slow syncs | The memory of slow syncs is cut to one sync. Without any, correct primaries are replaced (`bug-sudden-slow-syncs.md`) | `slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs` |
 | An onset of slow syncs before a proposal | Fixed up to 2.8 s. A later `request_age` also keeps a silent primary longer (`bug-onset-before-a-proposal.md`) | `syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view` |
 | Restarts after slow syncs beside a hostile node | Two other thresholds removed the replacements, but let a hostile node end a view beside one correct node's restart. A recovering or distant peer has the same effect, and leaving out the first was not attempted (`bug-restart-after-slow-syncs.md`) | `voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` |
+| A successor that starts late after a power loss; `keep-mixed-trouble` missed P4 on a saturated host | Delaying the new-view timeout for 2 s after a quorum returns kept it, but gives a hostile successor as long, and failed a test of that wait. The run's first replacement, under `lag` on congested links, was not traced (`bug-late-successor-after-a-restart.md`) | `successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bug-slow-voter-replaces-masters.md`, `bug-primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
 | Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bug-waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bug-large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bug-slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
@@ -72,6 +73,19 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 - One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s.
 - With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane.
 - Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun.
+- With lasting syncs of 2.1 s a restarted node needed 26 s to vote, and two restarts 30 s apart stalled payments for 59 s.
+- With different damage on each pruning node, a refusal sometimes named no usable start.
+- After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
+- `cluster update` refuses a file whose ACL gives its group nothing if the caller cannot keep that group. The file stays unchanged.
+
+## Leads, by reading
+
+These have no test.
+
+- 2f+1 lists from only hostile and lagging nodes end the comparison of updates.
+- `status --history` may miss a history run that is deleted under a running node. A crash before the next checkpoint loses a deleted file of the id log, as the README says.
+- A peer that delays its handshake gets up to 20 s for each response in a repair. A peer link below about 1.7 kB/s closes as silent, since a TLS record has 16 KiB.
+- `--previous` is refused if the segment before the archived ones is damaged. With a snapshot it leaves older segments in the previous directory.
 
 ## Checks that are weaker than they were
 
