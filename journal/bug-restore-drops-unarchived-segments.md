@@ -11,4 +11,8 @@ The other callers drop nothing: `backup create` warns of the blocks that it lack
 
 **Tests.** `a_restore_carries_the_blocks_that_only_the_data_disk_holds` and the two `*_refuses_to_drop_segments_before_the_archived_blocks`.
 
-**Cost.** One more scan of each such segment. In the refused cases, which include a start on an unchecked copy of such a directory, the operator must first move the segments into the archive.
+**Cost.** One more scan of each such segment. In the refused cases, which include a start on an unchecked copy of such a directory, the operator must first move the segments away.
+
+**The first advice lost blocks.** It said to move the files into the archive. A second model stopped a restored node while it adopted its archive, so that the backup's partial last segment stayed on the data disk. The move then replaced the longer archived file, and lost 1 to 10 blocks in 3 of 3 runs. The message now keeps both files.
+
+**Open, without a test.** The refusal also occurs beside a healthy archive while `local_log_mib` keeps a backup's segments. `--previous` on a restored directory that has never started reports its gap as damage.

@@ -154,7 +154,8 @@ pub enum StorageError {
     #[error(
         "the restore would drop the data directory's segments with the first heights {0:?}, which \
          precede archived blocks and may be the only intact copies: move those `segment-*.log` \
-         files into the archive directory first"
+         files to a new directory and keep it, then copy them into the archive with `cp -n`. Replace \
+         no archived file, since it can hold more blocks"
     )]
     UnarchivedSegments(Vec<Height>),
     #[error("a snapshot and a full backup cannot replace each other: use a new directory")]

@@ -454,6 +454,15 @@ async fn unfinished_comparison_ends_a_call_with_a_retryable_error() {
 #[tokio::test]
 #[should_panic(expected = "the stalled list has delayed the update")]
 async fn stale_file_is_updated_in_time_beside_a_stalled_list_and_a_dead_address() {
+    update_beside_a_stalled_list(Duration::from_secs(10)).await;
+}
+
+#[tokio::test]
+async fn stale_file_is_updated_after_the_timeout_of_a_stalled_list() {
+    update_beside_a_stalled_list(Duration::from_secs(300)).await;
+}
+
+async fn update_beside_a_stalled_list(timeout: Duration) {
     let mock = MockCluster::start().await;
     mock.add_update(AdminAction::SuspendBank { bank: BankId(3) });
     mock.set_lie(1, Lie::IgnoredUpdates);
@@ -465,7 +474,7 @@ async fn stale_file_is_updated_in_time_beside_a_stalled_list_and_a_dead_address(
     };
     let client = mock.create_client_with(1, config);
     let retry = async { while client.update_cluster().await.is_err() {} };
-    let result = tokio::time::timeout(Duration::from_secs(10), retry).await;
+    let result = tokio::time::timeout(timeout, retry).await;
     result.expect("the stalled list has delayed the update");
 }
 

@@ -109,6 +109,8 @@ fn list_segment_heights(disk: &SimulatedDisk) -> Vec<u64> {
 fn check_first_segment_is_named(result: Result<(), VerifyError>) {
     let message = result.unwrap_err().to_string();
     assert!(message.contains("with the first heights [1]"), "{message}");
+    // A plain move would replace an archived file that has more blocks.
+    assert!(message.contains("`cp -n`"), "{message}");
 }
 
 fn archive_segments(store: &Store) -> Result<(), StorageError> {
