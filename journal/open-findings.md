@@ -106,15 +106,19 @@ Each was judged by a model that did not write the change. The other checks that 
 
 ## Seeds, planted bugs and scenarios
 
+Except for the coalition search, these commits have the final consensus, watchdog and ledger. Storage and the client changed between them. Each scenario ran once.
+
 | check | commit | result |
 |---|---|---|
-| seeds 200000 to 299999 | 30bfec9 | pass |
-| 43 planted bugs, as a set | 5146359 | all are caught |
+| seeds 200000 to 289999 | 7cddef9 | pass. All to 299999 passed on d6efcda, before the last two changes of the core |
+| 43 planted bugs, as a set | 9ec81fb | all are caught |
+| 8 records of clients' requests at 4, 7 and 13 nodes, with 75,970 calls and 364 faults | 1659779 | a model's two checkers raised no alarm, and caught all 13 planted errors. They do not judge P3, P4 or errors of all clocks |
+| 51 short files of `scenarios/` and `scenarios/watchdog/` at their own load, on 22 cores | 1659779 | 48 pass. `replace-censor-busiest-payee-peak` and `replace-four-silent` stall for 519 and 672 ms against 500, and `keep-full-lanes` waits 4.46 s against 4.2. Their generators were 102, 126 and 302 ms late |
+| the 28 files of `audit/`, on 4 shared cores each | e63fc2b | 27 pass. `censoring-region` waited 3.4 s against 1.5, and passed on 22 cores |
+| `full-ledger`, two `*-night` files, on 4 shared cores each | e63fc2b | the first left 30 requests unanswered with a generator 3.5 s late, and the others stalled for 519 and 644 ms. All three passed on 22 cores |
+| 8 files of 2 to 60 minutes, on a saturated host | e63fc2b | only `five-down-for-minutes` passes. `keep-mixed-trouble` and `cooldown-pause-3s` **break P4** with two replacements. `keep-one-hour`, `one-hour` at a twentieth of its load, `keep-pause-1s` and `away-five-minutes` each replace one correct primary under `lag`, against none, and two of them wait too long. `partition-for-minutes` resumes after 5.4 s against 5. The generators were 41 ms to 4.7 s late. Only the first was traced |
 | the coalition search with 4, 7 and 13 nodes | 048696f | no veto and no complaint about a correct primary; waits of 4.48, 5.12 and 5.66 s miss their bounds |
-| `scenarios/watchdog/`, at a twentieth of the load on a busy host | see `scenarios-on-eight-cores.md` | 8 of 46 miss a limit, and b6509b0 misses 5 of them |
-| 49 files of `audit/`, `faults/` and the outages, at reduced load on a busy host | 4f064f2 | no safety violation and no lasting stall. 12 miss a time limit, and b6509b0 misses 11 of them. The other is `partition-for-minutes`, at 5.9 s against 4.6 |
-| `keep-mixed-trouble`, with packet loss | 63c25a0 | breaks P4 on three cores, and passes on eight |
 
-The files of [the cost of the fixes](../docs/performance.md#cost-of-the-fixes-since-b6509b0) have run at full load on a quiet host. So have nine others on ccf2179, once each: `hostile-master-equivocates`,
-`flooding-bank` and five `replace-*` files passed, and `replace-four-silent` and `keep-full-lanes` missed. In three alternating runs of `partition-for-minutes` beside other load, ccf2179 resumed after 0.6 to 1.1 s
-and b6509b0 after 0.5 to 0.7 s, and all passed. `cooldown-pause-3s` and the rest of the set still need such a run.
+No run lost, doubled or reordered a transfer. The long files still need a run on a quiet host. On 63c25a0 `keep-mixed-trouble`, with packet loss, broke P4 on three cores and passed on eight.
+In three alternating runs of `partition-for-minutes` beside other load, ccf2179 resumed after 0.6 to 1.1 s and b6509b0 after 0.5 to 0.7 s, and all passed.
+[Performance](../docs/performance.md#cost-of-the-fixes-since-b6509b0) has the cost of the fixes, and `scenarios-on-eight-cores.md` a comparison with b6509b0 on a busy host.
