@@ -1,13 +1,13 @@
 //! The kinds of file in a data directory, and the format version of each.
 //!
-//! | kind | version 1 | version 2 | version 3 |
-//! |---|---|---|---|
-//! | segment, journal | rule version 1 only | up to rule version 2 | up to rule version 3 |
-//! | checkpoint | with the account history | without it | up to rule version 3 |
+//! | kind | version 1 | version 2 | version 3 | version 4 |
+//! |---|---|---|---|---|
+//! | segment, journal | rule version 1 only | up to rule version 2 | up to rule version 3 | up to rule version 4 |
+//! | checkpoint | with the account history | without it | up to rule version 3 | up to rule version 4 |
 //!
 //! An older program would take a later rule version for damage, so the first start begins a segment of the
-//! new version, which that program refuses. The manifest is at version 3, which adds its creation id. The
-//! other kinds are at version 1. Every older version stays readable.
+//! new version, which that program refuses. The manifest follows the same version, so that an older program
+//! refuses a newer backup by name. The other kinds are at version 1. Every older version stays readable.
 
 use crate::backup::MANIFEST_NAME;
 use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory, NamePattern, TEMPORARY_SUFFIX};
@@ -33,7 +33,7 @@ pub(crate) fn get_format_version(name: &str) -> u32 {
         || [CHECKPOINT_NAME, MANIFEST_NAME].contains(&name)
         || name.starts_with(JOURNAL_NAME)
     {
-        3
+        4
     } else {
         1
     }

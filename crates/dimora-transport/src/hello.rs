@@ -31,14 +31,14 @@ pub struct VersionRange {
 impl VersionRange {
     /// The versions of the protocol between nodes that this build implements.
     pub const PEER: Self = Self {
-        oldest: 3,
-        newest: 3,
+        oldest: 4,
+        newest: 4,
     };
 
     /// The versions of the protocol between a client and a node that this build implements.
     pub const CLIENT: Self = Self {
         oldest: 2,
-        newest: 2,
+        newest: 3,
     };
 
     /// The two protocols have separate versions, so that an upgrade of the nodes needs none of the

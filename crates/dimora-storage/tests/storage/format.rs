@@ -120,7 +120,7 @@ fn a_start_on_format_2_loses_nothing_and_leaves_a_segment_that_format_2_refuses(
             disk.lose_power(&mut Random::new(operation_count));
             let mut store = script.open_store(&disk).unwrap();
             let name = list_files(&disk, ".log").pop().unwrap();
-            assert_eq!(read_file(&disk, &name)[VERSION_OFFSET], 3);
+            assert_eq!(read_file(&disk, &name)[VERSION_OFFSET], 4);
             assert_eq!(store.recovered.journal_records, expected.journal_records);
             assert_eq!(store.recovered.pending_batches, expected.pending_batches);
             assert_eq!(store.reader.get_last_height(), height);
@@ -145,7 +145,7 @@ fn an_unknown_version_is_refused_by_name() {
         let message = script.open_store(&disk).err().unwrap().to_string();
         assert_eq!(
             message,
-            format!("{name} has disk format version 99; this program reads up to 3")
+            format!("{name} has disk format version 99; this program reads up to 4")
         );
     }
 }
