@@ -40,6 +40,10 @@ pub trait Core: Send {
     fn get_deadline(&self) -> Duration;
 
     fn get_status(&self, now: Now) -> ReplicaStatus;
+
+    /// Returns true while this node has never voted and nothing shows that the ledger exists. The
+    /// wait ends with [`Input::FoundingAuthorized`], or once f+1 peers show that they have voted.
+    fn is_awaiting_founding(&self) -> bool;
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +68,9 @@ pub enum Input {
     FirstBlockHeight(Height),
     /// The stored block at this height differs from the tip in an [`Effect::CompareBlock`].
     BlockMismatch(Height),
+    /// The operators have authorized this process to vote from genesis. The driver must have checked
+    /// that the authorization was made for this start, since a replayed one founds a second ledger.
+    FoundingAuthorized,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -40,7 +40,6 @@ pub fn start_replica(journal_records: Vec<Vec<u8>>) -> Option<Replica> {
         node,
         key: derive_test_key(Submitter::Node(node)),
         nonce: 1,
-        has_ledger_started: false,
         cut_policy: None,
     };
     let recovered = RecoveredState {
@@ -48,6 +47,7 @@ pub fn start_replica(journal_records: Vec<Vec<u8>>) -> Option<Replica> {
         ..RecoveredState::default()
     };
     let mut replica = Replica::new(options, recovered, read_clocks(0)).ok()?;
+    replica.handle_input(Input::FoundingAuthorized, read_clocks(0));
     for peer in (0..3).map(NodeId) {
         replica.handle_input(
             Input::Link {

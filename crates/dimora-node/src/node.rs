@@ -112,11 +112,13 @@ impl Node {
             node,
             key: config.key.clone(),
             nonce: rand::random(),
-            has_ledger_started,
             cut_policy: hooks.cut_policy,
         };
         let replica = Replica::new(options, store.recovered, clock.read());
-        let core = (hooks.wrap_core)(replica.map_err(NodeError::Journal)?);
+        let mut core = (hooks.wrap_core)(replica.map_err(NodeError::Journal)?);
+        if !has_ledger_started {
+            core.handle_input(dimora_consensus::Input::FoundingAuthorized, clock.read());
+        }
 
         let (core_events, inbox) = mpsc::unbounded_channel();
         let context = Arc::new(Context {

@@ -28,6 +28,8 @@ pub struct SimulationConfig {
     pub execution_time_per_transfer: Duration,
     /// How long a node collects inputs before it polls its core.
     pub poll_delay: Duration,
+    /// If true, the operators authorize the founding for every start before the first block.
+    pub is_founding_automatic: bool,
     /// If false, the nodes' states are not compared at each tick.
     pub has_tick_checks: bool,
     /// Prints what the nodes report, and every fault, to standard error.
@@ -53,6 +55,7 @@ impl SimulationConfig {
             processing_latency: Duration::from_millis(1),
             execution_time_per_transfer: Duration::ZERO,
             poll_delay: Duration::ZERO,
+            is_founding_automatic: true,
             has_tick_checks: true,
             is_traced: std::env::var_os("DIMORA_SIM_TRACE").is_some(),
         }

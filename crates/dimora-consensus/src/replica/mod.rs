@@ -70,8 +70,6 @@ pub struct ReplicaOptions {
     pub key: SecretKey,
     /// A fresh random number, which ties the peers' answers to this start.
     pub nonce: u128,
-    /// Set if the cluster file has an update or its founding period is over, so that some node must hold a block.
-    pub has_ledger_started: bool,
     /// `None` in production.
     pub cut_policy: Option<Box<dyn CutPolicy>>,
 }
@@ -214,6 +212,7 @@ impl Core for Replica {
             Input::Resign => self.resign(),
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.announcements.first_block_height = height,
+            Input::FoundingAuthorized => self.recovery.is_founded = true,
         }
     }
 
@@ -261,5 +260,9 @@ impl Core for Replica {
 
     fn get_status(&self, now: Now) -> ReplicaStatus {
         self.build_status(now)
+    }
+
+    fn is_awaiting_founding(&self) -> bool {
+        self.recovery.is_awaiting_founding(&self.committee)
     }
 }

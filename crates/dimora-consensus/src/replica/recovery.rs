@@ -3,12 +3,15 @@
 //! A node cannot tell an old disk from a current one, so it asks its peers for the newest statement
 //! that it has signed. If it has lost data, it may have forgotten votes. It then signs nothing until
 //! the master has passed its floor (see `floors.rs`).
+//!
+//! An empty disk is either new or lost, and 2f+1 empty peers cannot tell which. So a node that has
+//! never voted also needs the operators' authorization, or f+1 peers that have voted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Height, NodeId, PeerMessage, Role, SignedStatement};
+use dimora_types::{Committee, Height, NodeId, PeerMessage, Role, SignedStatement};
 
 use super::Replica;
 use crate::api::{Event, Recipient};
@@ -35,7 +38,8 @@ const SEQUENCE_OFFSET_PERIOD_MS: u64 = 1 << 24;
 pub struct Recovery {
     pub nonce: u128,
     is_damaged: bool,
-    has_ledger_started: bool,
+    /// Set if the journal holds a statement of this node, or the operators have authorized this start.
+    pub is_founded: bool,
     pub has_lost_data: bool,
     is_probe_complete: bool,
     /// Each peer that has answered, with its own statement if the answer bounds the floors.
@@ -60,11 +64,11 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(nonce: u128, is_damaged: bool, has_ledger_started: bool) -> Self {
+    pub fn new(nonce: u128, is_damaged: bool, has_voted: bool) -> Self {
         Self {
             nonce,
             is_damaged,
-            has_ledger_started,
+            is_founded: has_voted,
             has_lost_data: is_damaged,
             ..Self::default()
         }
@@ -77,6 +81,16 @@ impl Recovery {
     /// Returns true while the node needs its peers' responses.
     pub fn is_probing(&self) -> bool {
         !self.is_probe_complete || self.has_lost_data
+    }
+
+    /// Returns true if voting could start a second ledger. Of f+1 peers with a statement one is correct,
+    /// so the ledger was founded. A node that knows of its loss awaits the statements of 2f+1 anyway.
+    pub fn is_awaiting_founding(&self, committee: &Committee) -> bool {
+        let founded_peer_count = self.acked_heights.len();
+        !self.is_founded
+            && !self.has_lost_data
+            && !self.is_probe_complete
+            && founded_peer_count < committee.weak_quorum()
     }
 
     /// Returns the node's role, or `None` once it is free to vote.
@@ -105,11 +119,11 @@ impl Replica {
         }
         self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
         if self.recovery.is_probing() {
+            let needs_statements =
+                self.recovery.has_lost_data || self.recovery.is_awaiting_founding(&self.committee);
             for node in self.committee.nodes().filter(|node| *node != self.node) {
                 let response = self.recovery.responses.get(&node);
-                if response
-                    .is_none_or(|statement| statement.is_none() && self.recovery.has_lost_data)
-                {
+                if response.is_none_or(|statement| statement.is_none() && needs_statements) {
                     let probe = PeerMessage::Probe {
                         nonce: self.recovery.nonce,
                     };
@@ -119,18 +133,9 @@ impl Replica {
         }
     }
 
-    /// Returns true if the ledger has started and neither this node nor a peer holds a block. Any 2f+1 nodes
-    /// with intact disks include one that does, so these would found a second ledger.
-    fn lacks_started_ledger(&self) -> bool {
-        let mut peers = self.peers.get_responsive(self.now.uptime);
-        (self.recovery.has_ledger_started && !self.recovery.has_lost_data)
-            && self.delivery.height() == 0
-            && peers.all(|(_, progress)| progress.block_height == 0)
-    }
-
     /// Any 2f+1 nodes with intact disks can restart the cluster alone, so 2f answers suffice.
     fn complete_probe(&mut self) {
-        if self.lacks_started_ledger() {
+        if self.recovery.is_awaiting_founding(&self.committee) {
             return;
         }
         let attested_time = self.read_clocks(self.now).get_attested_time();

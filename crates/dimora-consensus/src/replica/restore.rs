@@ -37,7 +37,6 @@ impl Replica {
             node,
             key,
             nonce,
-            has_ledger_started,
             cut_policy,
         } = options;
         let records = ((recovered.journal_records.iter())
@@ -98,7 +97,7 @@ impl Replica {
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),
             commits,
             announcements: progress::Announcements::default(),
-            recovery: recovery::Recovery::new(nonce, recovered.is_damaged, has_ledger_started),
+            recovery: recovery::Recovery::new(nonce, recovered.is_damaged, own.is_some()),
             repair: repair::Repair::new(&committee, node),
             forwarding: forwarding::Forwarding::new(&committee, node),
             block_sync: block_sync::BlockSync::new(node_count),

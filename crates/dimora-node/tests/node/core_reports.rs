@@ -68,6 +68,10 @@ impl Core for ObservedCore {
         self.0.get_deadline()
     }
 
+    fn is_awaiting_founding(&self) -> bool {
+        self.0.is_awaiting_founding()
+    }
+
     fn get_status(&self, now: Now) -> ReplicaStatus {
         let status = self.0.get_status(now);
         self.1.status_count.fetch_add(1, Ordering::SeqCst);

@@ -55,6 +55,10 @@ impl Core for StallingCore {
         self.core.get_deadline()
     }
 
+    fn is_awaiting_founding(&self) -> bool {
+        self.core.is_awaiting_founding()
+    }
+
     fn get_status(&self, now: Now) -> ReplicaStatus {
         self.core.get_status(now)
     }

@@ -43,6 +43,10 @@ impl Core for DelayedCertificates {
         self.0.get_deadline()
     }
 
+    fn is_awaiting_founding(&self) -> bool {
+        self.0.is_awaiting_founding()
+    }
+
     fn get_status(&self, now: Now) -> ReplicaStatus {
         self.0.get_status(now)
     }

@@ -89,6 +89,10 @@ impl Core for StaleStatusCore {
         self.core.get_deadline()
     }
 
+    fn is_awaiting_founding(&self) -> bool {
+        self.core.is_awaiting_founding()
+    }
+
     fn get_status(&self, now: Now) -> ReplicaStatus {
         let mut status = self.core.get_status(now);
         if self.is_status_stale.load(Ordering::Relaxed) {

@@ -196,6 +196,10 @@ impl<C: Core> Core for Adversary<C> {
         }
     }
 
+    fn is_awaiting_founding(&self) -> bool {
+        self.core.is_awaiting_founding()
+    }
+
     fn get_status(&self, now: Now) -> ReplicaStatus {
         self.core.get_status(now)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Input, Replica, ReplicaOptions};
+use dimora_consensus::{Core, Input, Replica, ReplicaOptions};
 
 use dimora_storage::{Maintenance, Retention, StorageError, Store};
 use dimora_types::{Height, NodeId, RecoveredState};
@@ -26,6 +26,18 @@ impl Simulation {
     /// Starts the node with the next step, unless it is running.
     pub fn start_node(&mut self, node: NodeId) {
         self.schedule_start(node.index(), Duration::ZERO);
+    }
+
+    /// Authorizes the running process of `node` to vote from genesis, as the operators' signatures do.
+    pub fn authorize_founding(&mut self, node: NodeId) {
+        let task = Task::Input(Input::FoundingAuthorized);
+        self.schedule_task(node.index(), self.now, task);
+    }
+
+    /// Returns false for a node that is down.
+    pub fn is_awaiting_founding(&self, node: NodeId) -> bool {
+        let process = self.hosts[node.index()].process.as_ref();
+        process.is_some_and(|process| process.core.is_awaiting_founding())
     }
 
     /// The node stays down until [`Self::start_node`].
@@ -238,7 +250,6 @@ impl Simulation {
             node,
             key: identity.key.clone(),
             nonce: self.random.draw_u64().into(),
-            has_ledger_started: !cluster.updates().is_empty(),
             cut_policy: Some(host.adversary.create_cut_policy()),
         };
         if let Some(loss) = &mut host.unnoticed_loss {
@@ -275,6 +286,9 @@ impl Simulation {
             uncertified_blocks: BTreeMap::new(),
             waiting_requests: HashSet::new(),
         });
+        if self.config.is_founding_automatic && self.history.height() == 0 {
+            self.deliver_input(index, Input::FoundingAuthorized);
+        }
         if first_height > 1 {
             self.deliver_input(index, Input::FirstBlockHeight(first_height));
         }

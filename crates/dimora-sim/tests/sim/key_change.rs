@@ -51,10 +51,10 @@ impl Driver {
             node: NodeId(0),
             key: derive_key(0),
             nonce: 0,
-            has_ledger_started: false,
             cut_policy: None,
         };
-        let replica = Replica::new(options, recovered, now).unwrap();
+        let mut replica = Replica::new(options, recovered, now).unwrap();
+        replica.handle_input(Input::FoundingAuthorized, now);
         Self { replica, now }
     }
 

@@ -14,6 +14,7 @@ mod disk_faults;
 mod evidence;
 mod fetch_preemption;
 mod forged_logs;
+mod founding;
 mod framing;
 mod full_lanes;
 mod held_lanes;

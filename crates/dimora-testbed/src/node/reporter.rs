@@ -45,6 +45,10 @@ impl<C: Core> Core for Reporter<C> {
         self.core.get_deadline()
     }
 
+    fn is_awaiting_founding(&self) -> bool {
+        self.core.is_awaiting_founding()
+    }
+
     fn get_status(&self, now: Now) -> ReplicaStatus {
         self.core.get_status(now)
     }
