@@ -11,3 +11,6 @@
 **Test.** `repeat_of_a_reference_that_was_sent_as_written_is_no_conflict`.
 
 **Cost.** A true conflict whose reference is not normalized takes a second request.
+
+**Removed later.** The second request served only a retry that spans the upgrade from 96ac404, two releases back, within one id window. No promise
+needs it: such a retry reads `conflict` with the first status, and pays nothing. The ledger still matches trailing spaces.

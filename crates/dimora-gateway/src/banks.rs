@@ -13,6 +13,9 @@ const MAX_CACHED_COUNT: usize = MAX_BANK_COUNT;
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
 
+/// The length of a BIC without its branch code.
+pub(crate) const BIC_PARTY_LENGTH: usize = 8;
+
 /// A client with a cache of the banks that it has found. Clones share both.
 #[derive(Clone)]
 pub struct BankResolver {

@@ -1,4 +1,4 @@
-//! Pays a transfer whose own creation time the ledger cannot execute now.
+//! Sends a transfer a second time if its first answer depends on when it was sent.
 //!
 //! Every attempt is first sent with the creation time that its input determines. A receipt with
 //! `record_limit` or `created_in_future` proves that the id has no outcome, and that this time is
@@ -6,18 +6,21 @@
 //! outlasts the id window of the first time: after `record_limit` because it is dated later, and
 //! after `created_in_future` because the ledger has retained the id for that time.
 //!
-//! The programs of commit 96ac404 signed a reference as it was written, so a conflict may be a true
-//! repeat. It is sent again in that form, which pays nothing because its id has an outcome.
+//! A branch's BIC names its head office until the branch registers, so a conflict with an earlier
+//! transfer may be a true repeat. It is sent again to the head office, which pays nothing because
+//! its id has an outcome.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_client::{Client, ClientError, Verified};
 use dimora_types::{
-    Reference, RejectReason, Timestamp, Transfer, TransferResult, TransferStatus, UnknownReason,
+    AdminAction, BankId, ClusterFile, Height, RejectReason, Timestamp, Transfer, TransferResult,
+    TransferStatus, UnknownReason, is_bic,
 };
 
 use crate::account::read_suspension;
+use crate::banks::BIC_PARTY_LENGTH;
 
 const RECORD_LIMIT: TransferStatus = TransferStatus::Unknown(UnknownReason::RecordLimit);
 const CHAIN_FAILURE: TransferStatus = TransferStatus::Rejected(RejectReason::LinkedTransferFailed);
@@ -34,43 +37,35 @@ pub struct AmendableTransfer {
     pub transfer: Transfer,
     /// True if its creation time is only an upper bound, and no order to wait.
     pub is_due: bool,
-    /// The reference before normalization.
-    pub written_reference: Option<Reference>,
-}
-
-impl From<Transfer> for AmendableTransfer {
-    fn from(transfer: Transfer) -> Self {
-        Self {
-            transfer,
-            is_due: false,
-            written_reference: None,
-        }
-    }
+    /// True if a BIC names the payee.
+    has_bic: bool,
 }
 
 impl AmendableTransfer {
-    /// `reference_text` is the input that `transfer` has in normalized form.
-    pub fn with_written_reference(transfer: Transfer, reference_text: &str) -> Self {
-        let written_reference = Reference::new(reference_text).ok();
+    /// `payee_alias` is the input that named the payee of `transfer`.
+    pub fn new(transfer: Transfer, payee_alias: &str) -> Self {
         Self {
-            written_reference: written_reference.filter(|it| *it != transfer.reference),
-            ..transfer.into()
+            transfer,
+            is_due: false,
+            has_bic: is_bic(&payee_alias.to_ascii_uppercase()),
         }
     }
 
-    /// Returns the transfer with its reference as written, if that differs.
-    pub(crate) fn restore_reference(&self) -> Option<Transfer> {
-        self.written_reference.clone().map(|reference| Transfer {
-            reference,
-            ..self.transfer.clone()
-        })
-    }
-
-    /// Returns what to send after the transfer got `status`, if anything.
-    fn build_amendment(&self, status: TransferStatus, times: RedatingTimes) -> Option<Transfer> {
+    /// Returns what to send after the transfer got `result`, if anything.
+    fn build_amendment(
+        &self,
+        result: &TransferResult,
+        times: RedatingTimes,
+        cluster: &ClusterFile,
+    ) -> Option<Transfer> {
         let first_time = self.transfer.created_at;
-        let created_at = match status {
-            TransferStatus::Conflict(_) => return self.restore_reference(),
+        let created_at = match result.status {
+            TransferStatus::Conflict(_) if self.has_bic => {
+                return Some(Transfer {
+                    payee: find_former_payee(cluster, self.transfer.payee, result.height)?,
+                    ..self.transfer.clone()
+                });
+            }
             RECORD_LIMIT => times.after_record_limit.filter(|time| first_time < *time),
             TransferStatus::Unknown(UnknownReason::CreatedInFuture) => Some(times.ledger_time)
                 .filter(|time| self.is_due && first_time <= time.saturating_add(MAX_RETAINED_LEAD)),
@@ -81,6 +76,24 @@ impl AmendableTransfer {
             ..self.transfer.clone()
         })
     }
+}
+
+/// Returns the head office of `branch`, if the branch registered no earlier than block `height`.
+fn find_former_payee(cluster: &ClusterFile, branch: BankId, height: Height) -> Option<BankId> {
+    let updates = cluster.updates().iter().rev();
+    let mut later_updates = updates.take_while(|update| {
+        update
+            .receipt
+            .as_ref()
+            .is_some_and(|it| it.height >= height)
+    });
+    let bic = later_updates.find_map(|update| match &update.command.action {
+        AdminAction::RegisterBank(bank) if bank.id == branch => bank.bic.as_ref(),
+        _ => None,
+    })?;
+    let party = bic.as_str().get(..BIC_PARTY_LENGTH)?;
+    let head_office = cluster.directory().find_bank(party)?;
+    (head_office.id < branch).then_some(head_office.id)
 }
 
 #[derive(Clone, Copy)]
@@ -116,7 +129,7 @@ pub async fn send_transfer_with_redating(
 ) -> Result<Verified<TransferResult>, ClientError> {
     let answer = client.send_transfer(item.transfer.clone()).await?;
     let times = RedatingTimes::read(client, &[answer.value], answer.receipt.time()).await;
-    match item.build_amendment(answer.value.status, times) {
+    match item.build_amendment(&answer.value, times, &client.cluster()) {
         Some(amendment) => client.send_transfer(amendment).await,
         None => Ok(answer),
     }
@@ -149,8 +162,9 @@ pub(crate) async fn send_transfers_with_redating(
         }
     };
     let times = RedatingTimes::read(client, &first_answer.value, first_answer.receipt.time()).await;
+    let cluster = client.cluster();
     let amendments: Vec<_> = (items.iter().zip(&first_answer.value))
-        .map(|(item, result)| item.build_amendment(result.status, times))
+        .map(|(item, result)| item.build_amendment(result, times, &cluster))
         .collect();
     let mut results: Vec<_> = first_answer.value.iter().copied().map(Ok).collect();
     if amendments.iter().all(Option::is_none) {

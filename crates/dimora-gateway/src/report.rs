@@ -161,6 +161,15 @@ pub fn describe_status(status: TransferStatus) -> Option<(&'static str, &'static
     })
 }
 
+/// Explains the `not_found` of a read among the bank's own transfers. `payer_option` is how the
+/// caller names another payer.
+pub fn describe_missing_payment(payer_option: &str) -> String {
+    format!(
+        "the id window holds no transfer from this bank with this id; for a transfer to this bank, \
+         name its payer with {payer_option}"
+    )
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct StatusCounts {
     pub settled: u64,

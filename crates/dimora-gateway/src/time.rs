@@ -1,6 +1,7 @@
 //! Times as text: RFC 3339, and UTC on output.
 
 use dimora_types::Timestamp;
+use jiff::fmt::temporal::Pieces;
 use jiff::{RoundMode, TimestampRound, Unit};
 
 #[derive(Debug, thiserror::Error)]
@@ -30,12 +31,21 @@ pub fn parse_period_bound(text: &str) -> Result<Timestamp, InvalidTime> {
 
 fn parse_rounded_time(text: &str, mode: RoundMode) -> Result<Timestamp, InvalidTime> {
     let rounding = TimestampRound::new().smallest(Unit::Millisecond).mode(mode);
-    let time = text
-        .parse()
-        .or_else(|_| format!("{text}T00:00:00Z").parse::<jiff::Timestamp>());
-    let time_ms = (time.and_then(|time| time.round(rounding)).ok())
-        .and_then(|time| u64::try_from(time.as_millisecond()).ok());
+    let parse_instant = |text: &str| {
+        let time = text
+            .parse()
+            .and_then(|time: jiff::Timestamp| time.round(rounding));
+        (time.ok()).or_else(|| is_in_last_year(text).then_some(jiff::Timestamp::MAX))
+    };
+    let time = parse_instant(text).or_else(|| parse_instant(&format!("{text}T00:00:00Z")));
+    let time_ms = time.and_then(|time| u64::try_from(time.as_millisecond()).ok());
     time_ms
         .map(Timestamp)
         .ok_or_else(|| InvalidTime(text.to_owned()))
+}
+
+/// `9999-12-31T23:59:59Z` commonly stands for "never", and is a day past `jiff::Timestamp::MAX`.
+fn is_in_last_year(text: &str) -> bool {
+    Pieces::parse(text)
+        .is_ok_and(|pieces| pieces.date().year() == 9999 && pieces.offset().is_some())
 }

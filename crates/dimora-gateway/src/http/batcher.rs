@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use dimora_client::Client;
-use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, Transfer, count_fitting_transfers};
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, count_fitting_transfers};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
+use crate::redating::AmendableTransfer;
 use crate::report::{TransferReport, send_and_report};
 
 /// See `journal/gateway-batching.md`.
@@ -19,7 +20,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 pub type TimedReport = (TransferReport, Duration);
 
 struct QueuedTransfer {
-    transfer: Transfer,
+    item: AmendableTransfer,
     sender: oneshot::Sender<TimedReport>,
     /// Bounds the queue. It is held until the answer, even if the caller disconnects.
     _permit: OwnedSemaphorePermit,
@@ -34,17 +35,17 @@ impl Batcher {
         Self(sender)
     }
 
-    /// `transfer` must not be linked, because its neighbours in the request are unrelated.
+    /// `item` must not be linked, because its neighbours in the request are unrelated.
     pub async fn send_transfer(
         &self,
-        transfer: Transfer,
+        item: AmendableTransfer,
         permit: OwnedSemaphorePermit,
     ) -> TimedReport {
-        let id = transfer.id;
+        let id = item.transfer.id;
         let (sender, receiver) = oneshot::channel();
         // If the queue is closed, `sender` is dropped and `receiver` fails.
         let _ = self.0.send(QueuedTransfer {
-            transfer,
+            item,
             sender,
             _permit: permit,
         });
@@ -68,7 +69,7 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTr
         > 0
     {
         while !batch.is_empty() {
-            let count = count_fitting_transfers(batch.iter().map(|queued| &queued.transfer));
+            let count = count_fitting_transfers(batch.iter().map(|queued| &queued.item.transfer));
             let rest = batch.split_off(count);
             tokio::spawn(send_batch(client.clone(), batch));
             batch = rest;
@@ -78,7 +79,7 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTr
 }
 
 async fn send_batch(client: Client, batch: Vec<QueuedTransfer>) {
-    let transfers = batch.iter().map(|queued| queued.transfer.clone().into());
+    let transfers = batch.iter().map(|queued| queued.item.clone());
     let start = Instant::now();
     let (reports, _) = send_and_report(&client, transfers.collect()).await;
     let ledger_time = start.elapsed();

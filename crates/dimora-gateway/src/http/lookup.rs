@@ -12,7 +12,7 @@ use super::extract::{Path, Query};
 use super::response::TransferResponse;
 use super::state::SharedGateway;
 use super::transfer_body::parse_id;
-use crate::report::TransferReport;
+use crate::report::{TransferReport, describe_missing_payment};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -48,9 +48,10 @@ pub async fn get_transfer(
     Query(options): Query<LookupOptions>,
 ) -> Result<(StatusCode, Json<LookupResponse>), ApiError> {
     let id = parse_id(&id)?;
+    let own_bank = gateway.client().bank()?;
     let payer = match &options.payer {
         Some(alias) => gateway.resolve_bank("payer", alias).await?,
-        None => gateway.client().bank()?,
+        None => own_bank,
     };
     let answer = gateway
         .client()
@@ -79,9 +80,13 @@ pub async fn get_transfer(
         height,
         is_duplicate: false,
     };
+    let mut report = TransferReport::from_result(id, &result);
+    if answer.value.is_none() && payer == own_bank {
+        report.message = Some(describe_missing_payment("?payer=").into());
+    }
     let response = LookupResponse {
         transfer: TransferResponse {
-            report: TransferReport::from_result(id, &result),
+            report,
             receipt: options.receipt.then(|| answer.to_receipt_file()),
         },
         payee: payee.map(|bank| bank.name.to_string()),

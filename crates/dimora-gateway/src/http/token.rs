@@ -1,5 +1,6 @@
 //! The bearer token that authorizes a caller to spend the bank's money.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -57,13 +58,15 @@ impl Token {
 
 /// The file appears complete or not at all. If another gateway creates it first, that one counts.
 fn create_token_file(path: &Path) -> io::Result<()> {
-    let directory = path.parent().unwrap_or(Path::new(""));
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().unwrap_or(&path);
     // A temporary file is accessible to its owner only.
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
     file.as_file().sync_all()?;
-    match file.persist_noclobber(path) {
+    match file.persist_noclobber(&path) {
         Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
-        _ => Ok(()),
+        // Otherwise a power loss could drop a token that callers have already copied.
+        _ => File::open(directory)?.sync_all(),
     }
 }

@@ -32,7 +32,7 @@ pub struct TransferBody {
     /// Up to 140 characters, normalised as in a payment file.
     #[serde(default)]
     #[schema(max_length = 140, required = false, example = "Invoice 1001")]
-    pub reference: String,
+    reference: String,
     /// When the payment was first attempted (RFC 3339). With it, or with a version 7 UUID as the
     /// id, a retry after the id window is `unknown` instead of a second payment.
     created_at: Option<String>,

@@ -5,7 +5,7 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, Transfer, count_fitting_transfers};
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, count_fitting_transfers};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -26,6 +26,9 @@ pub struct BulkBody {
 
 #[derive(Serialize, ToSchema)]
 pub struct BulkResponse {
+    /// `unknown` if the HTTP status is not 200: the request may have been executed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<Status>,
     /// In the order of the request.
     transfers: Vec<TransferReport>,
     counts: StatusCounts,
@@ -55,9 +58,8 @@ pub async fn send_transfer(
     let permit = gateway.pending_transfers.acquire_permits(1)?;
     let payees = gateway.banks.find_bank_ids(vec![&body.payee]).await?;
     let transfer = body.build_transfer(&payees, true)?;
-    let item = AmendableTransfer::with_written_reference(transfer, &body.reference);
-    let original = item.restore_reference();
-    let (mut report, receipt, ledger_time) = if option.receipt {
+    let item = AmendableTransfer::new(transfer, &body.payee);
+    let (report, receipt, ledger_time) = if option.receipt {
         // A receipt discloses its whole request, so this transfer is not batched with others.
         let start = Instant::now();
         let (mut reports, answer) = send_and_report(gateway.client(), vec![item]).await;
@@ -67,18 +69,9 @@ pub async fn send_transfer(
             start.elapsed(),
         )
     } else {
-        let (report, ledger_time) = gateway.batcher.send_transfer(item.transfer, permit).await;
+        let (report, ledger_time) = gateway.batcher.send_transfer(item, permit).await;
         (report, None, ledger_time)
     };
-    // The other transfers of a batch do not wait for this second request.
-    if let Some(original) =
-        original.filter(|_| report.status == Status::Conflict && !option.receipt)
-    {
-        report = (send_and_report(gateway.client(), vec![original.into()])
-            .await
-            .0)
-            .remove(0);
-    }
     Ok(build_timed_response(
         get_status_code(&report),
         &TransferResponse { report, receipt },
@@ -125,8 +118,9 @@ pub async fn send_bulk_transfers(
         ));
     }
     let start = Instant::now();
-    let items = add_written_references(transfers, &body.transfers);
-    let (transfers, answer) = send_and_report(gateway.client(), items).await;
+    let items = (transfers.into_iter().zip(&body.transfers))
+        .map(|(transfer, body)| AmendableTransfer::new(transfer, &body.payee));
+    let (transfers, answer) = send_and_report(gateway.client(), items.collect()).await;
     let ledger_time = start.elapsed();
     let mut counts = StatusCounts::default();
     transfers
@@ -138,31 +132,13 @@ pub async fn send_bulk_transfers(
     Ok(build_timed_response(
         status,
         &BulkResponse {
+            status: failure.map(|_| Status::Unknown),
             transfers,
             counts,
             receipt,
         },
         ledger_time,
     ))
-}
-
-/// Leaves out the references as written if they would not fit in one request.
-fn add_written_references(
-    transfers: Vec<Transfer>,
-    bodies: &[TransferBody],
-) -> Vec<AmendableTransfer> {
-    let mut items: Vec<_> = (transfers.into_iter().zip(bodies))
-        .map(|(transfer, body)| {
-            AmendableTransfer::with_written_reference(transfer, &body.reference)
-        })
-        .collect();
-    let originals: Vec<_> = (items.iter())
-        .map(|item| (item.restore_reference()).unwrap_or_else(|| item.transfer.clone()))
-        .collect();
-    if count_fitting_transfers(&originals) < originals.len() {
-        (items.iter_mut()).for_each(|item| item.written_reference = None);
-    }
-    items
 }
 
 fn get_status_code(report: &TransferReport) -> StatusCode {

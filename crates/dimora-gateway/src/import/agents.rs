@@ -14,13 +14,11 @@ use tempfile::SpooledTempFile;
 use super::error::{ImportError, Problem};
 use super::payment_file::{FileFormat, MAX_MEMORY_SPOOL_BYTES, read_spool};
 use super::submission::SubmissionError;
-use crate::banks::BankResolver;
+use crate::banks::{BIC_PARTY_LENGTH, BankResolver};
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 32;
 /// Further checks of free text move to the spool.
 const MAX_MEMORY_TEXT_COUNT: usize = 10_000;
-/// The length of a BIC without its branch code.
-const BIC_PARTY_LENGTH: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Party {

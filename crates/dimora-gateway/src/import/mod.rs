@@ -18,6 +18,7 @@ mod payee_variants;
 mod payment_file;
 mod submission;
 mod text_id;
+mod unset_id;
 
 pub use csv::{TableRow, read_table};
 pub use dates::{IdForm, TimeRange, choose_creation_time, generate_dated_id};

@@ -224,6 +224,7 @@ impl Submission {
         let sizes = (transfers.iter()).map(|it| TRANSFER_BYTES + it.reference.as_str().len());
         let byte_count = sizes.sum();
         let client = self.client.clone();
+        let aliases: Vec<_> = instructions.iter().map(|it| it.payee.clone()).collect();
         let send = async move {
             // Past the record limit, a time in the future would block the bank until then.
             let now = read_wall_clock();
@@ -236,10 +237,12 @@ impl Submission {
                 });
                 return reports.collect();
             }
-            let items = transfers.into_iter().map(|transfer| AmendableTransfer {
-                is_due: !stated_times.contains(&transfer.created_at),
-                ..transfer.into()
-            });
+            let items =
+                (transfers.into_iter().zip(aliases.iter().cycle())).map(|(transfer, alias)| {
+                    let mut item = AmendableTransfer::new(transfer, alias.as_str());
+                    item.is_due = !stated_times.contains(&item.transfer.created_at);
+                    item
+                });
             let results = (send_transfers_with_redating(&client, items.collect()).await).results;
             build_reports(&ids, &digests, &results)
         };

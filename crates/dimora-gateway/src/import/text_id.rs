@@ -11,12 +11,14 @@ use super::csv::amount::strip_currency_unit;
 use super::error::Problem;
 use super::instruction::{check_formula_wrapper, derive_text_id};
 use super::number::{DecimalSeparator, NumberError, normalize_cell_number};
+use super::unset_id::check_assigned;
 
 const QUOTES: [char; 7] = ['\'', '"', '‘', '’', '“', '”', '„'];
 
 /// Trims `text`, checks it, and derives its id.
 pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
     let text = text.trim();
+    check_assigned(text)?;
     if let Ok(id) = text.parse() {
         return Ok(id);
     }
@@ -26,7 +28,6 @@ pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
         text.contains(|it| matches!(it, '\u{2010}'..='\u{2015}' | '\u{2212}'));
     check_characters(text)?;
     let cause = match text {
-        "" => return Err(Problem::EmptyText),
         _ if is_rounded(text) => {
             "is a number that a spreadsheet has rounded; format the column as text"
         }
@@ -37,7 +38,6 @@ pub fn parse_text_id(text: &str) -> Result<TransferId, Problem> {
             "is a date as a spreadsheet writes it; format the column as text"
         }
         _ if is_error_value(text) => "is a spreadsheet's error value",
-        _ if is_null(text) => "is a program's text for a missing value",
         _ if is_altered_uuid(text) => "resembles a UUID, but is not one; it may be truncated",
         _ if has_typographic_dash => "has a typographic dash, which may have been a hyphen",
         _ if is_formula || text.starts_with(QUOTES) || text.ends_with(QUOTES) => {
@@ -140,23 +140,6 @@ fn is_error_value(text: &str) -> bool {
     };
     text.strip_prefix("Err:").is_some_and(is_digits)
         || text.strip_prefix('#').is_some_and(is_error_name)
-}
-
-fn is_null(text: &str) -> bool {
-    matches!(
-        text.trim_matches(['(', ')', '[', ']', '<', '>']),
-        "NULL"
-            | "null"
-            | "NaN"
-            | "nan"
-            | "None"
-            | "undefined"
-            | "N/A"
-            | "n/a"
-            | "NA"
-            | "\\N"
-            | "object Object"
-    )
 }
 
 /// Recognises the escapes of HTML and Office Open XML, and the `?` of a lossy encoding.

@@ -50,8 +50,56 @@ fn altered_id_is_refused() {
 }
 
 #[test]
+fn value_of_an_unset_field_is_no_id() {
+    let uuids = [
+        "00000000-0000-0000-0000-000000000000",
+        "{00000000-0000-0000-0000-000000000000}",
+        "urn:uuid:00000000-0000-0000-0000-000000000000",
+        "00000000000000000000000000000000",
+        "FFFFFFFF-FFFF-FFFF-FFFF-FFFFFFFFFFFF",
+    ];
+    let texts = [
+        "<nil>",
+        "False",
+        "NOTPROVIDED",
+        "Null",
+        "NONE",
+        "-",
+        "{}",
+        "[]",
+        "\\N",
+        "${id}",
+        "{{ id }}",
+        "000000000000000000000000",
+    ];
+    for id in uuids.iter().chain(&texts) {
+        assert_refused(
+            format!("payee,id,amount,currency\nb,{id},1.00,EUR\n"),
+            "a missing value",
+        );
+    }
+    for uuid in uuids {
+        let transaction = build_transaction(&format!("<UETR>{uuid}</UETR>"), "1", "");
+        assert_refused(build_pacs008("", &transaction), "a missing value");
+    }
+    let build_message =
+        |ids| build_pacs008("", &build_transaction(ids, "1", "")).replace(">M1<", ">NOTPROVIDED<");
+    assert_refused(
+        build_message("<EndToEndId>null</EndToEndId>"),
+        "a missing value",
+    );
+    assert_eq!(
+        import_file(build_message("<EndToEndId>E1</EndToEndId>")).len(),
+        1
+    );
+}
+
+#[test]
 fn ordinary_id_keeps_its_derivation() {
     for id in [
+        "0",
+        "00000000000000000000",
+        "nil-1",
         "4711",
         "0042",
         "2027.15",

@@ -82,6 +82,11 @@ impl Call {
         });
     }
 
+    /// Replaces the description of the result code.
+    pub fn set_message(&mut self, message: String) {
+        self.report.message = Some(message);
+    }
+
     /// A signal ends the wait like a timeout, so that the id is still printed.
     pub async fn wait_for<T>(
         &self,
@@ -127,7 +132,8 @@ impl Call {
         } = get_result(&verified.value);
         (report.status, report.reason) = (status.as_str(), status.reason());
         (report.height, report.is_duplicate) = (Some(height), is_duplicate);
-        report.message = describe_status(status).map(|(_, message)| message.to_owned());
+        let description = describe_status(status).map(|(_, message)| message.to_owned());
+        report.message = report.message.or(description);
         report.first_status = status.first_status().map(TransferStatus::as_str);
         report.first_reason = status.first_status().and_then(TransferStatus::reason);
         let receipt = serde_json::to_string_pretty(&verified.to_receipt_file())? + "\n";

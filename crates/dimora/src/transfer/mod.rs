@@ -15,6 +15,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::Verified;
 use dimora_gateway::import::derive_text_id;
+use dimora_gateway::report::describe_missing_payment;
 use dimora_types::{
     Decision, Money, TransferId, TransferKey, TransferResult, TransferStatus, UnknownReason,
 };
@@ -126,6 +127,8 @@ async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {
         let (amount, currency) = (record.details.amount, record.details.currency);
         call.describe(payer, record.details.payee, Money { amount, currency });
         (result.status, result.height) = (record.status, record.height);
+    } else if payer == call.bank {
+        call.set_message(describe_missing_payment("--from"));
     }
     call.finish(answer, |_| result, output)
 }

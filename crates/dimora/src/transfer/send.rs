@@ -11,7 +11,8 @@ use dimora_gateway::import::{
 use dimora_gateway::redating::{AmendableTransfer, send_transfer_with_redating};
 use dimora_gateway::time::parse_time;
 use dimora_types::{
-    Amount, Currency, Money, Timestamp, Transfer, TransferId, TransferStatus, UnknownReason,
+    Amount, Currency, Money, Reference, Timestamp, Transfer, TransferId, TransferStatus,
+    UnknownReason,
 };
 
 use super::CommonOptions;
@@ -38,8 +39,8 @@ pub struct SendOptions {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<Timestamp>,
     /// Text for the payee, up to 140 characters
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, value_parser = check_reference)]
-    reference: Option<String>,
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true, value_parser = normalize_reference)]
+    reference: Option<Reference>,
     /// Only reserve the amount, until the payee accepts or rejects it or it expires
     #[arg(long, requires = "expires_in")]
     two_phase: bool,
@@ -52,12 +53,6 @@ pub struct SendOptions {
 
 fn parse_new_id(text: &str) -> Result<(TransferId, IdForm)> {
     Ok((parse_text_id(text)?, IdForm::from_text(text)))
-}
-
-/// Returns `text` as it is written, if its normalized form is a reference.
-fn check_reference(text: &str) -> Result<String> {
-    normalize_reference(text)?;
-    Ok(text.to_owned())
 }
 
 pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResult {
@@ -86,10 +81,9 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         }
         _ => "run the same command again".to_owned(),
     };
-    let reference_text = options.reference.unwrap_or_default();
     let transfer = Transfer {
         expires_at: (options.expires_in).map(|duration| now.saturating_add(duration)),
-        reference: normalize_reference(&reference_text)?,
+        reference: options.reference.unwrap_or(Reference::EMPTY),
         is_two_phase: options.two_phase,
         ..Transfer::new(id, payee, amount, currency, created_at)
     };
@@ -97,7 +91,7 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         if options.id.is_none() {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
-        let item = AmendableTransfer::with_written_reference(transfer, &reference_text);
+        let item = AmendableTransfer::new(transfer, &options.to);
         send_transfer_with_redating(&call.client, item).await
     };
     let answer = call.wait_for(send).await;

@@ -12,15 +12,14 @@ use dimora_gateway::http::{Token, bind_listener, serve};
 use dimora_gateway::import::{ImportOptions, PaymentFile, Submission};
 use dimora_gateway::time::format_time;
 use dimora_types::{
-    Amount, BankId, ClusterFile, Currency, PublicKey, SecretKey, Signature, Transfer,
+    Amount, BankId, ClusterFile, Currency, PublicKey, SecretKey, Signature, Transfer, TransferId,
 };
 use serde_json::{Value, json};
 
 use crate::admin::execute_command;
-use crate::fixture::{Fixture, Run, format_id};
+use crate::fixture::{Fixture, Run};
 use crate::gateway_fixture::{Gateway, read_body};
-
-const REFERENCE: &str = " Mu\u{308}ller";
+use crate::import_agents::register_branch;
 
 fn build_transfer(id: &str, payee: &str) -> Value {
     json!({ "id": id, "payee": payee, "amount": "1.00", "currency": "EUR" })
@@ -109,49 +108,51 @@ fn start_that_cannot_write_the_token_leaves_no_token_file() {
     Gateway::start(&fixture, 1).get_json("/v1/accounts", 200);
 }
 
-/// Pays 1.00 EUR to bank 2 with `REFERENCE` as it is written, like the programs of commit 96ac404.
-async fn send_unnormalized_reference(fixture: &Fixture) -> String {
-    let (id, now) = (format_id(1), read_wall_clock());
-    let transfer = Transfer {
-        reference: REFERENCE.parse().unwrap(),
-        ..Transfer::new(
-            id.parse().unwrap(),
-            BankId(2),
-            Amount(100),
-            Currency::EUR,
-            now,
-        )
-    };
-    let client = create_client(fixture, read_key(fixture));
-    client.send_transfer(transfer).await.unwrap();
-    id
+#[test]
+fn status_read_of_the_payee_names_the_missing_payer() {
+    let fixture = Fixture::start_cluster(4);
+    (fixture.run_as_bank(1, "transfer send --to bank-2 --amount 1 --id A")).expect_code(0);
+    let gateway = Gateway::start(&fixture, 2);
+    let get_message = |answer: Value| answer["message"].as_str().unwrap().to_owned();
+    let show = |arguments| fixture.run_as_bank(2, &format!("transfer show {arguments}"));
+    assert!(get_message(gateway.get_json("/v1/transfers/A", 404)).ends_with("?payer="));
+    assert!(get_message(show("A").expect_json(3)).ends_with("--from"));
+    gateway.get_json("/v1/transfers/A?payer=bank-1", 200);
+    show("A --from bank-1").expect_code(0);
+    assert!(!get_message(show("A --from bank-3").expect_json(3)).contains("--from"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn repeat_of_a_reference_that_was_sent_as_written_is_no_conflict() {
+async fn nil_uuid_is_refused_as_a_new_id_and_its_status_can_be_read() {
     let fixture = Fixture::start_cluster(4);
-    let id = send_unnormalized_reference(&fixture).await;
-    for (amount, code) in [(1, 0), (2, 4)] {
-        let mut command = fixture.build_command(&format!(
-            "transfer send --to bank-2 --amount {amount} --id {id} --json --timeout 60s \
-             --cluster cluster.toml --key banks/bank-1.key --reference"
-        ));
-        let run = Run::from(command.arg(REFERENCE).output().unwrap());
-        assert_eq!(run.expect_json(code)["is_duplicate"], true);
-    }
+    let id = TransferId::default();
+    let transfer = Transfer::new(id, BankId(2), Amount(100), Currency::EUR, read_wall_clock());
+    let client = create_client(&fixture, read_key(&fixture));
+    client.send_transfer(transfer).await.unwrap();
+
     let gateway = Gateway::start(&fixture, 1);
-    let mut repeat = build_transfer(&id, "bank-2");
-    repeat["reference"] = json!(REFERENCE);
-    assert_eq!(
-        gateway.post_json("/v1/transfers", &repeat, 200)["is_duplicate"],
-        true
-    );
-    let bulk = json!({ "transfers": [repeat, build_transfer("B", "bank-2")] });
-    let counts = gateway.post_json("/v1/bulk-transfers", &bulk, 200)["counts"].take();
-    assert_eq!([&counts["settled"], &counts["duplicate"]], [2, 1]);
-    repeat["amount"] = json!("2.00");
-    gateway.post_json("/v1/transfers", &repeat, 409);
-    assert_eq!(fixture.get_balance(1), "999998.00");
+    let body = build_transfer(&id.to_string(), "bank-2");
+    gateway.post_json("/v1/transfers", &body, 400);
+    gateway.post_json("/v1/bulk-transfers", &json!({ "transfers": [body] }), 400);
+    let send = format!("transfer send --to bank-2 --amount 1 --id {id}");
+    (fixture.run_as_bank(1, &send)).expect_error(2, "a missing value");
+    gateway.get_json(&format!("/v1/transfers/{id}"), 200);
+    (fixture.run_as_bank(1, &format!("transfer show {id}"))).expect_code(0);
+}
+
+#[test]
+fn end_of_the_year_9999_is_an_expiry() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    for time in [
+        "9999-12-31T23:59:59Z",
+        "9999-12-31T23:59:59.9999999-08:00",
+        "9999-12-31",
+    ] {
+        let mut body = build_transfer(&TransferId::generate().to_string(), "bank-2");
+        body["expires_at"] = json!(time);
+        gateway.post_json("/v1/transfers", &body, 200);
+    }
 }
 
 /// Calls `hook` with the number of each request that it is about to sign.
@@ -212,8 +213,10 @@ fn create_client_whose_request_fails(fixture: &Fixture, failing_number: usize) -
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
     let fixture = Fixture::start_cluster(4);
-    let mut repeat = build_transfer(&send_unnormalized_reference(&fixture).await, "bank-2");
-    repeat["reference"] = json!(REFERENCE);
+    let mut repeat = build_transfer("A", "DIMOZZ02ROM");
+    repeat["created_at"] = json!(format_time(read_wall_clock()));
+    Gateway::start(&fixture, 1).post_json("/v1/transfers", &repeat, 200);
+    register_branch(&fixture);
     let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
     let url = format!(
         "http://{}/v1/bulk-transfers",

@@ -1,5 +1,7 @@
 //! The identifiers in a payment file must agree on its payer and its payees.
 
+use serde_json::json;
+
 use crate::admin::{execute_command, execute_with_consent};
 use crate::fixture::{Fixture, Run};
 use crate::gateway_fixture::{Gateway, read_body};
@@ -102,6 +104,49 @@ fn every_unknown_payee_is_named() {
     }
 }
 
+/// Registers bank 4 as the branch `DIMOZZ02ROM` of bank 2.
+pub fn register_branch(fixture: &Fixture) {
+    (fixture.run("keygen --output banks/bank-4.key")).expect_code(0);
+    let register = "register-bank --name Rome --bic DIMOZZ02ROM --public-key banks/bank-4.key.pub";
+    execute_with_consent(fixture, register, 2);
+}
+
+#[test]
+fn retry_after_the_registration_of_a_branch_is_a_duplicate() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let send = |id: &str, payee: &str, amount: u32| {
+        let command = format!("transfer send --id {id} --to {payee} --amount {amount}");
+        fixture.run_as_bank(1, &command)
+    };
+    send("A", "DIMOZZ02ROM", 1).expect_code(0);
+    register_branch(&fixture);
+    assert_eq!(
+        send("A", "DIMOZZ02ROM", 1).expect_json(0)["is_duplicate"],
+        true
+    );
+    let body = json!({ "id": "A", "payee": "DIMOZZ02ROM", "amount": "1", "currency": "EUR" });
+    assert_eq!(
+        gateway.post_json("/v1/transfers", &body, 200)["is_duplicate"],
+        true
+    );
+    fixture.write_file(
+        "rows.csv",
+        "id,payee,amount,currency\nA,DIMOZZ02ROM,1.00,EUR\n",
+    );
+    let report = fixture
+        .run_as_bank(1, "transfer import rows.csv")
+        .expect_json(0);
+    assert_eq!(report["counts"]["duplicate"], 1);
+
+    // The branch is another payee than its head office under its name, and for later transfers.
+    send("A", "DIMOZZ02ROM", 2).expect_code(4);
+    send("A", "Rome", 1).expect_code(4);
+    send("B", "bank-2", 1).expect_code(0);
+    send("B", "DIMOZZ02ROM", 1).expect_code(4);
+    assert_eq!(fixture.get_balance(1), "999998.00");
+}
+
 #[test]
 fn branch_that_registers_later_is_paid_instead_of_its_head_office() {
     let fixture = Fixture::start_cluster(4);
@@ -111,11 +156,7 @@ fn branch_that_registers_later_is_paid_instead_of_its_head_office() {
         read_body(gateway.send_request("POST", "/v1/files", &[], &rows), 200)
     };
     pay_branch("A");
-    fixture
-        .run("keygen --output banks/bank-4.key")
-        .expect_code(0);
-    let register = "register-bank --name Rome --bic DIMOZZ02ROM --public-key banks/bank-4.key.pub";
-    execute_with_consent(&fixture, register, 2);
+    register_branch(&fixture);
     pay_branch("B");
     assert_eq!(
         [2, 4].map(|bank| fixture.get_balance(bank)),

@@ -309,7 +309,10 @@ fn refusal_of_a_former_key_is_unknown_and_not_retryable() {
         "unknown"
     );
     let answer = gateway.post_json("/v1/bulk-transfers", &json!({ "transfers": [body] }), 403);
-    assert_eq!(answer["transfers"][0]["status"], "unknown");
+    assert_eq!(
+        [&answer["status"], &answer["transfers"][0]["status"]],
+        ["unknown"; 2]
+    );
     let resolution = json!({ "payer": "bank-2", "id": "INV-2", "decision": "accept" });
     assert_eq!(
         gateway.post_json("/v1/resolutions", &resolution, 403)["status"],

@@ -15,6 +15,7 @@ use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::{Instruction, OriginalIds, normalize_reference};
 use crate::import::number::{convert_to_sum_units, format_sum, normalize_xml_number};
 use crate::import::text_id::check_identifier;
+use crate::import::unset_id::{check_assigned, is_unset};
 
 /// In order of preference.
 const REFERENCE_PATHS: [&str; 2] = ["RmtInf/Ustrd", "RmtInf/Strd/CdtrRefInf/Ref"];
@@ -85,6 +86,7 @@ impl<'a> Message<'a> {
             has_uetr: !uetr.is_empty(),
         };
         let id = if original.has_uetr {
+            name_field("PmtId/UETR", check_assigned(uetr))?;
             name_field(
                 "PmtId/UETR",
                 uetr.parse().map_err(|_| Problem::InvalidUuid(uetr.into())),
@@ -100,6 +102,9 @@ impl<'a> Message<'a> {
             ];
             for (path, text) in identifiers {
                 name_field(path, check_identifier(text))?;
+            }
+            if identifiers.iter().all(|(_, text)| is_unset(text)) {
+                name_field("MsgId", check_assigned(&original.message_id))?;
             }
             // The first keeps the id that it has as the only one of its kind.
             let is_later_placeholder = original.has_only_placeholders()
