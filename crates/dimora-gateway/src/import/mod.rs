@@ -3,6 +3,7 @@
 //! [`PaymentFile::read`] checks a whole file before any of it can be sent. Whatever could change
 //! the amount, currency, payer, payee, time or kind of a payment is obeyed or refused.
 
+mod agent_check;
 mod agents;
 mod csv;
 mod customers;
@@ -18,7 +19,9 @@ mod payee_variants;
 mod payment_file;
 mod submission;
 mod text_id;
+mod units;
 mod unset_id;
+mod words;
 
 pub use csv::{TableRow, read_table};
 pub use dates::{IdForm, TimeRange, choose_creation_time, generate_dated_id};

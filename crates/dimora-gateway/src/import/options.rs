@@ -6,9 +6,9 @@ use dimora_types::{Currency, Timestamp};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use quick_xml::events::{BytesDecl, Event};
 
-use super::csv::columns::split_words;
 use super::error::{ImportError, Location, Problem};
 use super::number::DecimalSeparator;
+use super::words::split_words;
 
 /// This many bytes decide the encoding.
 const PREFIX_BYTES: u64 = 32 * 1024;

@@ -7,10 +7,10 @@ use jiff::fmt::strtime;
 use unicode_normalization::is_nfc;
 use uuid::fmt::Hyphenated;
 
-use super::csv::amount::strip_currency_unit;
 use super::error::Problem;
 use super::instruction::{check_formula_wrapper, derive_text_id};
 use super::number::{DecimalSeparator, NumberError, normalize_cell_number};
+use super::units::strip_currency_unit;
 use super::unset_id::check_assigned;
 
 const QUOTES: [char; 7] = ['\'', '"', '‘', '’', '“', '”', '„'];

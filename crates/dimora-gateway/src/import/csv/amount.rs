@@ -4,51 +4,7 @@ use dimora_types::{Amount, Currency};
 
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{DecimalSeparator, NumberError, normalize_cell_number};
-
-/// Each symbol in lowercase, with the currencies that use it.
-const CURRENCY_SYMBOLS: [(&str, &str); 41] = [
-    ("€", "EUR"),
-    ("£", "GBP EGP GIP"),
-    ("¥", "JPY CNY"),
-    ("￥", "JPY CNY"),
-    ("円", "JPY"),
-    ("元", "CNY"),
-    ("$", "USD CAD AUD NZD SGD HKD MXN ARS CLP COP TWD"),
-    ("us$", "USD"),
-    ("c$", "CAD"),
-    ("ca$", "CAD"),
-    ("a$", "AUD"),
-    ("au$", "AUD"),
-    ("nz$", "NZD"),
-    ("s$", "SGD"),
-    ("hk$", "HKD"),
-    ("mx$", "MXN"),
-    ("nt$", "TWD"),
-    ("r$", "BRL"),
-    ("kr", "SEK NOK DKK ISK"),
-    ("kr.", "SEK NOK DKK ISK"),
-    ("fr.", "CHF"),
-    ("sfr.", "CHF"),
-    ("zł", "PLN"),
-    ("kč", "CZK"),
-    ("ft", "HUF"),
-    ("lei", "RON"),
-    ("лв.", "BGN"),
-    ("₺", "TRY"),
-    ("tl", "TRY"),
-    ("₽", "RUB"),
-    ("₴", "UAH"),
-    ("₹", "INR"),
-    ("₩", "KRW"),
-    ("₪", "ILS"),
-    ("฿", "THB"),
-    ("₫", "VND"),
-    ("₱", "PHP"),
-    ("₦", "NGN"),
-    ("r", "ZAR"),
-    ("rm", "MYR"),
-    ("rp", "IDR"),
-];
+use crate::import::units::{is_currency_unit, split_unit};
 
 pub fn parse_amount(
     cell: &str,
@@ -114,42 +70,4 @@ impl RoundingDetector {
         let error = self.first_error.filter(|_| !self.has_other_mantissa);
         error.map_or(Ok(()), Err)
     }
-}
-
-/// Returns `text` without the code or symbol of any currency before or after its number.
-pub fn strip_currency_unit(text: &str) -> &str {
-    let (number, unit) = split_unit(text);
-    let symbol = unit.to_lowercase();
-    let is_currency = unit.parse::<Currency>().is_ok()
-        || CURRENCY_SYMBOLS.iter().any(|(other, _)| *other == symbol);
-    if is_currency { number } else { text }
-}
-
-/// Returns true if `unit` is the code or a symbol of `currency`.
-pub fn is_currency_unit(unit: &str, currency: Currency) -> bool {
-    let symbol = unit.to_lowercase();
-    unit.eq_ignore_ascii_case(currency.as_str())
-        || (CURRENCY_SYMBOLS.iter())
-            .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()))
-}
-
-/// Returns the number, and the word or symbol before or after it, which may be empty.
-pub fn split_unit(cell: &str) -> (&str, &str) {
-    let is_unit = |it: char| !it.is_ascii_digit() && !it.is_whitespace() && !"+-.,()".contains(it);
-    if !cell.contains(|it: char| it.is_ascii_digit()) {
-        return (cell, "");
-    }
-    if cell.starts_with(is_unit) {
-        let length = cell.find(|it| !is_unit(it)).unwrap_or(cell.len());
-        // The point belongs to the symbol in `kr. 50`, and to the number in `$.50`.
-        let is_abbreviation = cell[..length].ends_with(char::is_lowercase);
-        let length = length + usize::from(is_abbreviation && cell[length..].starts_with('.'));
-        return (cell[length..].trim_start(), &cell[..length]);
-    }
-    let undotted = cell.strip_suffix('.').unwrap_or(cell);
-    let number = undotted.trim_end_matches(is_unit);
-    if number.len() == undotted.len() {
-        return (cell, "");
-    }
-    (number.trim_end(), &cell[number.len()..])
 }

@@ -3,13 +3,12 @@
 //! No list of dangerous names is complete, so a name that is not listed here is refused.
 
 use dimora_types::Currency;
-use unicode_normalization::UnicodeNormalization as _;
-use unicode_normalization::char::is_combining_mark;
 
 use super::harmless_names::is_harmless_name;
-use super::title::WORDS_LIKE_CODES;
-use crate::import::agents::AliasKind;
+use crate::import::agent_check::AliasKind;
 use crate::import::dates::DateKind;
+use crate::import::units::WORDS_LIKE_CODES;
+use crate::import::words::{is_listed, split_words};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColumnKind {
@@ -142,25 +141,4 @@ pub fn find_amount_currency(name: &str) -> Option<Currency> {
         }
         _ => None,
     }
-}
-
-/// Returns true if the space-separated `list` has `word`.
-pub fn is_listed(list: &str, word: &str) -> bool {
-    list.split(' ').any(|item| item == word)
-}
-
-/// Splits at separators and at a capital after a small letter. Drops case and accents.
-pub fn split_words(text: &str) -> Vec<String> {
-    let mut spaced = String::new();
-    let mut previous = ' ';
-    for character in text.nfd().filter(|it| !is_combining_mark(*it)) {
-        if previous.is_lowercase() && character.is_uppercase() {
-            spaced.push(' ');
-        }
-        spaced.extend(character.to_lowercase());
-        previous = character;
-    }
-    let words = spaced.split(|it: char| it.is_whitespace() || "_-./():#,°".contains(it));
-    let words = words.filter(|word| !word.is_empty());
-    words.map(str::to_owned).collect()
 }

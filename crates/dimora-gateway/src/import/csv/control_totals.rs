@@ -5,17 +5,18 @@ use std::ops::Range;
 
 use dimora_types::{Amount, Currency, Timestamp};
 
-use super::amount::{is_currency_unit, split_unit, strip_currency_unit};
-use super::columns::{is_listed, split_words};
 use super::damage::is_year;
 use super::rows::Row;
-use super::title::{is_amount_unit, is_currency_name};
 use crate::import::ImportOptions;
 use crate::import::date_text::convert_to_date;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{
     DecimalSeparator, convert_to_sum_units, format_sum, normalize_cell_number,
 };
+use crate::import::units::{
+    is_amount_unit, is_currency_name, is_currency_unit, split_unit, strip_currency_unit,
+};
+use crate::import::words::{is_listed, split_words};
 
 /// The labels are in lowercase and without accents or separators.
 const LABELS: [(TotalKind, &str); 3] = [

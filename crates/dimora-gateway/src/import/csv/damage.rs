@@ -6,17 +6,17 @@ use std::collections::BTreeMap;
 use dimora_types::Currency;
 use jiff::civil::Date;
 
-use super::amount::{is_currency_unit, split_unit, strip_currency_unit};
-use super::columns::{ColumnKind, is_listed, split_words};
+use super::columns::ColumnKind;
 use super::control_totals::has_unspecified_label;
 use super::header::{Column, Header};
 use super::rows::Row;
 use super::stop_phrases::is_note;
-use super::title::is_amount_unit;
-use crate::import::agents::{AgentCheck, Party};
+use crate::import::agent_check::{AgentCheck, Party};
 use crate::import::date_text::parse_date;
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::number::{NumberError, normalize_cell_number};
+use crate::import::units::{is_amount_unit, is_currency_unit, split_unit, strip_currency_unit};
+use crate::import::words::{is_listed, split_words};
 
 const TOTAL_WORDS: &str = "total totals subtotal subtotals grandtotal sum summe gesamt gesamtsumme \
     zwischensumme ergebnis teilergebnis gesamtergebnis totaal subtotaal eindtotaal totale subtotale \

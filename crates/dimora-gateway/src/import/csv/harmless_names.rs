@@ -2,7 +2,7 @@
 //!
 //! The words are in lowercase and without accents.
 
-use super::columns::is_listed;
+use crate::import::words::is_listed;
 
 /// Nouns for a note or a contact. A name that ends in one is harmless, unless it has
 /// one of `PAYMENT_WORDS`.

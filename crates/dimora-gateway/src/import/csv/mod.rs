@@ -3,8 +3,8 @@
 //! Invariant: every row below the header is blank, becomes one transfer, or fails the import. Every
 //! filled cell is obeyed, is in an ignored column, or fails the import.
 
-pub(super) mod amount;
-pub(super) mod columns;
+mod amount;
+mod columns;
 mod control_totals;
 mod damage;
 mod harmless_names;
@@ -13,15 +13,15 @@ mod rows;
 mod separators;
 pub(super) mod stop_phrases;
 mod table;
-pub(super) mod title;
+mod title;
 mod truncation;
 
 use std::io::BufRead;
 
 use dimora_types::Timestamp;
 
-use self::amount::{RoundingDetector, is_currency_unit, parse_amount};
-use self::columns::{ColumnKind, is_listed};
+use self::amount::{RoundingDetector, parse_amount};
+use self::columns::ColumnKind;
 use self::control_totals::ControlTotals;
 use self::damage::{
     DamageDetector, check_comment, check_date_id, check_enclosed_rows, check_split_amount,
@@ -35,11 +35,13 @@ pub use self::table::{TableRow, read_table};
 use self::title::{TitleValues, is_instruction, states_other_currency};
 use self::truncation::TruncationDetector;
 use super::ImportOptions;
-use super::agents::{AgentCheck, AliasKind, Party};
+use super::agent_check::{AgentCheck, AliasKind, Party};
 use super::dates::{DateKind, IdForm, TimeRange};
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::{Instruction, OriginalIds, check_formula_wrapper, normalize_reference};
 use super::text_id::parse_text_id;
+use super::units::is_currency_unit;
+use super::words::is_listed;
 
 const FALSE_WORDS: &str = "false no n 0 nein falsch non faux falso nee";
 

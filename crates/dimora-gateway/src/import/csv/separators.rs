@@ -2,10 +2,10 @@
 
 use dimora_types::Currency;
 
-use super::amount::split_unit;
-use super::columns::is_listed;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::number::{DecimalSeparator, NumberError, normalize_cell_number};
+use crate::import::units::split_unit;
+use crate::import::words::is_listed;
 
 /// Compares each amount with its currency and with the other amounts of the file.
 pub struct SeparatorChecker {

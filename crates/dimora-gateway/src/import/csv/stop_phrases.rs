@@ -2,7 +2,7 @@
 
 use unicode_normalization::char::is_combining_mark;
 
-use super::columns::{is_listed, split_words};
+use crate::import::words::{is_listed, split_words};
 
 /// These count anywhere in a note. All lists are in lowercase and without accents.
 const PROHIBITIONS: [&str; 6] = [

@@ -2,32 +2,18 @@
 
 use dimora_types::{Currency, Label, Timestamp};
 
-use super::columns::{ColumnKind, classify_column, is_listed, split_words};
+use super::columns::{ColumnKind, classify_column};
 use super::stop_phrases::{has_stop_phrase, list_plain_words};
-use crate::import::agents::{AgentCheck, Party};
+use crate::import::agent_check::{AgentCheck, Party};
 use crate::import::date_text::{convert_to_date, find_earliest_date};
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
+use crate::import::units::{
+    CURRENCY_NAMES, SCALE_ABBREVIATIONS, SCALE_WORDS, WORDS_LIKE_CODES, is_amount_unit,
+};
+use crate::import::words::{is_listed, split_words};
 
-/// Words by which a title states that the amounts are not in major units.
-pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s \
-    x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
-    milioni";
-/// Abbreviations that state a scale only beside a number or a currency.
-const SCALE_ABBREVIATIONS: &str = "k m mn bn mrd";
 const DATE_LABEL_WORDS: &str = "date datum value valuta execution execute settlement due on";
-/// These are currency codes only in capitals.
-pub const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
-/// Names and symbols, with the currencies that use them.
-const CURRENCY_NAMES: [(&str, &str); 6] = [
-    ("€ euro euros", "EUR"),
-    ("$ dollar dollars", "USD CAD AUD NZD SGD HKD TWD"),
-    ("£ pound pounds sterling", "GBP EGP GIP"),
-    ("franc francs franken", "CHF XAF XOF XPF"),
-    ("kronor kroner", "SEK NOK DKK"),
-    ("¥ yen yuan", "JPY CNY"),
-];
-
 /// Words that introduce a party, as in `Payer: bank-3` and `Payments to bank-2`.
 const PAYER_WORDS: &str = "payer paying from debit debtor sender sending originator ordering instructing behalf \
     auftraggeber absender von donneur emetteur ordenante ordinante";
@@ -139,21 +125,6 @@ pub fn states_other_currency(note: &str, currency: Currency) -> bool {
         let currencies = list_stated_currencies(&[note]);
         !currencies.is_empty() && !currencies.contains(&currency)
     }
-}
-
-/// Returns true if `word` is a name of `currency`, such as `Euro`.
-pub fn is_currency_name(word: &str, currency: Currency) -> bool {
-    (CURRENCY_NAMES.iter()).any(|(names, codes)| {
-        is_listed(names, &word.to_lowercase()) && is_listed(codes, currency.as_str())
-    })
-}
-
-/// Returns true if `word` can follow a number as its currency or its scale.
-pub fn is_amount_unit(word: &str) -> bool {
-    let word = word.to_lowercase();
-    is_listed(SCALE_ABBREVIATIONS, &word)
-        || is_listed(SCALE_WORDS, &word)
-        || (CURRENCY_NAMES.iter()).any(|(names, _)| is_listed(names, &word))
 }
 
 /// Returns true if `cell` has a word that labels a date.

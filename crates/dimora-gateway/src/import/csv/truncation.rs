@@ -2,13 +2,13 @@
 
 use dimora_types::Currency;
 
-use super::amount::split_unit;
 use super::columns::ColumnKind;
 use super::damage::find_decimal_separator;
 use super::header::{Column, Header};
 use super::rows::Row;
 use crate::import::error::Problem;
 use crate::import::number::DecimalSeparator;
+use crate::import::units::split_unit;
 
 pub struct TruncationDetector {
     stated_decimal_separator: Option<char>,

@@ -6,13 +6,13 @@ use dimora_types::{Label, Timestamp};
 use super::application_header::is_set;
 use super::schema::{find_message_type, is_readable_type};
 use crate::import::ImportOptions;
-use crate::import::agents::{AgentCheck, Party};
-use crate::import::csv::columns::{is_listed, split_words};
+use crate::import::agent_check::{AgentCheck, Party};
 use crate::import::csv::stop_phrases::is_stop_phrase;
-use crate::import::csv::title::SCALE_WORDS;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{Problem, name_field};
 use crate::import::number::normalize_xml_number;
+use crate::import::units::SCALE_WORDS;
+use crate::import::words::{is_listed, split_words};
 
 /// A value whose name ends in one of these words identifies, counts or routes a message.
 const HARMLESS_LAST_WORDS: &str = "id ident identifier idr ref reference uuid version revision \

@@ -8,7 +8,7 @@ use dimora_types::{Amount, Currency, Timestamp, TransferId};
 use super::application_header::ApplicationHeader;
 use super::fields::{Field, Fields};
 use super::parties::Blocks;
-use crate::import::agents::AgentCheck;
+use crate::import::agent_check::AgentCheck;
 use crate::import::customers::compute_customer_digest;
 use crate::import::dates::{DateKind, IdForm, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};

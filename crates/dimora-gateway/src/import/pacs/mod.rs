@@ -23,7 +23,7 @@ use self::message::Message;
 use self::schema::{Block, UNKNOWN_ELEMENT, find_message_type, is_readable_type};
 use self::xml_events::{XmlEvent, XmlEventReader};
 use super::ImportOptions;
-use super::agents::AgentCheck;
+use super::agent_check::AgentCheck;
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::Instruction;
 

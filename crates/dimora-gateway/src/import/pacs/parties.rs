@@ -4,7 +4,7 @@ use dimora_types::Label;
 
 use super::fields::Fields;
 use super::schema::CLEARING_SYSTEM;
-use crate::import::agents::{AgentCheck, AliasKind, Party};
+use crate::import::agent_check::{AgentCheck, AliasKind, Party};
 use crate::import::error::{Problem, name_field};
 
 /// An agent's identifiers in order of preference, each with the elements that name its issuer.

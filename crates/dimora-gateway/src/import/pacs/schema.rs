@@ -3,7 +3,7 @@
 //! An element that is not listed is refused, unless it is inside a harmless one. `docs/files.md`
 //! has the same table.
 
-use crate::import::csv::columns::is_listed;
+use crate::import::words::is_listed;
 
 /// The business areas of ISO 20022 that occur between banks and their payment systems.
 const BUSINESS_AREAS: &str = "pacs pain camt head admi acmt auth reda remt trck xsys";

@@ -1,0 +1,120 @@
+//! The codes, symbols, names and scales that stand beside a number as its unit.
+
+use dimora_types::Currency;
+
+use super::words::is_listed;
+
+/// Each symbol in lowercase, with the currencies that use it.
+const CURRENCY_SYMBOLS: [(&str, &str); 41] = [
+    ("€", "EUR"),
+    ("£", "GBP EGP GIP"),
+    ("¥", "JPY CNY"),
+    ("￥", "JPY CNY"),
+    ("円", "JPY"),
+    ("元", "CNY"),
+    ("$", "USD CAD AUD NZD SGD HKD MXN ARS CLP COP TWD"),
+    ("us$", "USD"),
+    ("c$", "CAD"),
+    ("ca$", "CAD"),
+    ("a$", "AUD"),
+    ("au$", "AUD"),
+    ("nz$", "NZD"),
+    ("s$", "SGD"),
+    ("hk$", "HKD"),
+    ("mx$", "MXN"),
+    ("nt$", "TWD"),
+    ("r$", "BRL"),
+    ("kr", "SEK NOK DKK ISK"),
+    ("kr.", "SEK NOK DKK ISK"),
+    ("fr.", "CHF"),
+    ("sfr.", "CHF"),
+    ("zł", "PLN"),
+    ("kč", "CZK"),
+    ("ft", "HUF"),
+    ("lei", "RON"),
+    ("лв.", "BGN"),
+    ("₺", "TRY"),
+    ("tl", "TRY"),
+    ("₽", "RUB"),
+    ("₴", "UAH"),
+    ("₹", "INR"),
+    ("₩", "KRW"),
+    ("₪", "ILS"),
+    ("฿", "THB"),
+    ("₫", "VND"),
+    ("₱", "PHP"),
+    ("₦", "NGN"),
+    ("r", "ZAR"),
+    ("rm", "MYR"),
+    ("rp", "IDR"),
+];
+/// Words by which a title states that the amounts are not in major units.
+pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s \
+    x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
+    milioni";
+/// Abbreviations that state a scale only beside a number or a currency.
+pub const SCALE_ABBREVIATIONS: &str = "k m mn bn mrd";
+/// These are currency codes only in capitals.
+pub const WORDS_LIKE_CODES: &str = "all top try cup mad bob sos pen gel ron mop";
+/// Names and symbols, with the currencies that use them.
+pub const CURRENCY_NAMES: [(&str, &str); 6] = [
+    ("€ euro euros", "EUR"),
+    ("$ dollar dollars", "USD CAD AUD NZD SGD HKD TWD"),
+    ("£ pound pounds sterling", "GBP EGP GIP"),
+    ("franc francs franken", "CHF XAF XOF XPF"),
+    ("kronor kroner", "SEK NOK DKK"),
+    ("¥ yen yuan", "JPY CNY"),
+];
+
+/// Returns `text` without the code or symbol of any currency before or after its number.
+pub fn strip_currency_unit(text: &str) -> &str {
+    let (number, unit) = split_unit(text);
+    let symbol = unit.to_lowercase();
+    let is_currency = unit.parse::<Currency>().is_ok()
+        || CURRENCY_SYMBOLS.iter().any(|(other, _)| *other == symbol);
+    if is_currency { number } else { text }
+}
+
+/// Returns true if `unit` is the code or a symbol of `currency`.
+pub fn is_currency_unit(unit: &str, currency: Currency) -> bool {
+    let symbol = unit.to_lowercase();
+    unit.eq_ignore_ascii_case(currency.as_str())
+        || (CURRENCY_SYMBOLS.iter())
+            .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()))
+}
+
+/// Returns the number, and the word or symbol before or after it, which may be empty.
+pub fn split_unit(cell: &str) -> (&str, &str) {
+    let is_unit = |it: char| !it.is_ascii_digit() && !it.is_whitespace() && !"+-.,()".contains(it);
+    if !cell.contains(|it: char| it.is_ascii_digit()) {
+        return (cell, "");
+    }
+    if cell.starts_with(is_unit) {
+        let length = cell.find(|it| !is_unit(it)).unwrap_or(cell.len());
+        // The point belongs to the symbol in `kr. 50`, and to the number in `$.50`.
+        let is_abbreviation = cell[..length].ends_with(char::is_lowercase);
+        let length = length + usize::from(is_abbreviation && cell[length..].starts_with('.'));
+        return (cell[length..].trim_start(), &cell[..length]);
+    }
+    let undotted = cell.strip_suffix('.').unwrap_or(cell);
+    let number = undotted.trim_end_matches(is_unit);
+    if number.len() == undotted.len() {
+        return (cell, "");
+    }
+    (number.trim_end(), &cell[number.len()..])
+}
+
+/// Returns true if `word` is a name of `currency`, such as `Euro`.
+pub fn is_currency_name(word: &str, currency: Currency) -> bool {
+    (CURRENCY_NAMES.iter()).any(|(names, codes)| {
+        is_listed(names, &word.to_lowercase()) && is_listed(codes, currency.as_str())
+    })
+}
+
+/// Returns true if `word` can follow a number as its currency or its scale.
+pub fn is_amount_unit(word: &str) -> bool {
+    let word = word.to_lowercase();
+    is_listed(SCALE_ABBREVIATIONS, &word)
+        || is_listed(SCALE_WORDS, &word)
+        || (CURRENCY_NAMES.iter()).any(|(names, _)| is_listed(names, &word))
+}
