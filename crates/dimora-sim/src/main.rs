@@ -13,6 +13,7 @@ use std::time::Instant;
 use clap::{Args, Parser};
 use dimora_consensus::Event;
 use dimora_sim::{SeedRun, Violation, run_seed};
+use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +26,8 @@ enum Command {
     Run(RunArguments),
     /// Runs one seed and prints its faults and the nodes' events.
     Replay { seed: u64 },
+    /// Prints the fingerprint of each seed of a range, for comparison with another build's.
+    Fingerprints(SeedRange),
     /// Runs one strategy of a coalition against a healthy cluster.
     Attack(attack_commands::AttackArguments),
     /// Searches for the coalition that does the most harm, and prints the worst trials as JSON.
@@ -32,11 +35,23 @@ enum Command {
 }
 
 #[derive(Args)]
-struct RunArguments {
+struct SeedRange {
     #[arg(long, default_value_t = 0)]
     first: u64,
     #[arg(long, default_value_t = 1000)]
     count: u64,
+}
+
+impl SeedRange {
+    fn get_end(&self) -> u64 {
+        self.first.saturating_add(self.count)
+    }
+}
+
+#[derive(Args)]
+struct RunArguments {
+    #[command(flatten)]
+    seeds: SeedRange,
     /// The number of threads [default: one per core]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -99,10 +114,8 @@ fn run_range(arguments: &RunArguments) -> bool {
         .jobs
         .or(thread::available_parallelism().ok())
         .map_or(1, usize::from);
-    let (next_seed, end) = (
-        AtomicU64::new(arguments.first),
-        arguments.first.saturating_add(arguments.count),
-    );
+    let next_seed = AtomicU64::new(arguments.seeds.first);
+    let end = arguments.seeds.get_end();
     let (started_at, mut totals) = (Instant::now(), Counters::new());
     let (sender, results) = mpsc::sync_channel::<(u64, Counters, Option<Violation>)>(job_count);
     thread::scope(|scope| {
@@ -149,7 +162,7 @@ fn replay_seed(seed: u64) -> bool {
     let run = run_seed(seed, true);
     match &run.result {
         Ok(()) => println!(
-            "seed {seed} passes, fingerprint {:016x}",
+            "seed {seed} passes, fingerprint {}",
             run.simulation.record().fingerprint
         ),
         Err(violation) => println!("seed {seed}: {violation}"),
@@ -157,10 +170,29 @@ fn replay_seed(seed: u64) -> bool {
     run.result.is_ok()
 }
 
+fn print_fingerprints(seeds: &SeedRange) -> bool {
+    let run_one_seed = |seed| {
+        let run = run_seed(seed, false);
+        (
+            seed,
+            run.simulation.record().fingerprint,
+            run.result.is_ok(),
+        )
+    };
+    let range = seeds.first..seeds.get_end();
+    let results: Vec<_> = range.into_par_iter().map(run_one_seed).collect();
+    for (seed, fingerprint, has_passed) in &results {
+        let verdict = if *has_passed { "passes" } else { "fails" };
+        println!("{seed} {fingerprint} {verdict}");
+    }
+    results.iter().all(|(_, _, has_passed)| *has_passed)
+}
+
 fn main() -> anyhow::Result<ExitCode> {
     let has_passed = match Command::parse() {
         Command::Run(arguments) => run_range(&arguments),
         Command::Replay { seed } => replay_seed(seed),
+        Command::Fingerprints(seeds) => print_fingerprints(&seeds),
         Command::Attack(arguments) => attack_commands::run_attack(&arguments)?,
         Command::Search(arguments) => attack_commands::run_search(&arguments)?,
     };

@@ -6,6 +6,8 @@ use std::time::Duration;
 use dimora_consensus::{Event, HaltReason};
 use dimora_types::{BankId, Height, NodeId, Rule, View};
 
+use crate::fingerprint::Fingerprint;
+
 #[derive(Clone, Debug, Default)]
 pub struct Record {
     /// The events of all correct nodes, except `Event::InvalidMessage`.
@@ -36,8 +38,8 @@ pub struct Record {
     /// Under the attack checks: the most correct nodes that complained about a correct primary at once.
     pub max_accuser_count: usize,
     pub step_count: u64,
-    /// A hash of the times of all steps. Two runs of one seed have the same.
-    pub fingerprint: u64,
+    /// Covers the time of each step, every effect of every core, and each core's status once a second.
+    pub fingerprint: Fingerprint,
 }
 
 /// The first entry of a correct node into a master view.

@@ -70,7 +70,11 @@ impl Simulation {
             // A poll is obsolete if an earlier one has replaced it.
             Task::Poll if process.next_poll > now => return Ok(()),
             Task::Poll => return self.poll_core(host),
-            Task::Maintain => return self.run_maintenance(host),
+            Task::Maintain => {
+                let status = self.get_status(self.hosts[host].node);
+                self.record.fingerprint.add_debug_text(&status);
+                return self.run_maintenance(host);
+            }
             Task::Input(input) => self.deliver_input(host, input),
             // A node closes the connections of a key that has been replaced.
             Task::Receive { from, key, .. } if process.committee.get_key(from) != Some(&key) => {
@@ -123,6 +127,7 @@ impl Simulation {
                 self.schedule_poll(host, deadline.max(self.now + MIN_POLL_INTERVAL));
                 return Ok(());
             };
+            self.record.fingerprint.add_effect(&effect);
             self.apply_effect(host, effect)?;
         }
         Err((

@@ -158,8 +158,7 @@ impl Simulation {
         while let Some((time, step)) = self.queue.pop_until(end) {
             self.now = time;
             self.record.step_count += 1;
-            let mixed = self.record.fingerprint.rotate_left(5) ^ time.as_nanos() as u64;
-            self.record.fingerprint = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            self.record.fingerprint.add_time(time);
             let result = self.run_step(step);
             self.convert_result(result)?;
         }
