@@ -31,7 +31,7 @@ impl Client {
         &self,
         request: Arc<SignedRequest>,
     ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
-        let result_count = request.operation_count();
+        let result_count = request.item_count();
         let (resend_count, started_at) = (self.get_statistics().resend_count, Instant::now());
         let answer = self.submit_and_extract(request, |outcome| match outcome {
             Outcome::Transfers(results) if results.len() == result_count => Some(results.clone()),

@@ -33,12 +33,14 @@ fn check_client_message(input: &[u8]) -> bool {
             }
             _ => UnsignedRequest::new(submitter, public_key, &operation),
         };
-        assert_eq!(
-            unsigned
-                .expect("a decoded operation is valid")
-                .with_signature(request.signature()),
-            *request
-        );
+        let unsigned = unsigned.expect("a decoded operation is valid");
+        let rebuilt = unsigned.with_signature(request.signature());
+        if request.has_nonce() && request.compute_item_tag(0).is_none() {
+            // `with_nonce` writes the other of the two tags.
+            assert_eq!(rebuilt.split_body().1[1..], request.split_body().1[1..]);
+        } else {
+            assert_eq!(rebuilt, *request);
+        }
         assert_eq!(request.encoded_len(), encode(&request).len());
         assert_eq!(request.transfers().count(), request.transfer_count());
     }

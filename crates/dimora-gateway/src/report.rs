@@ -46,7 +46,7 @@ impl From<TransferStatus> for Status {
             TransferStatus::Pending => Self::Pending,
             TransferStatus::Rejected(_) => Self::Rejected,
             TransferStatus::Unknown(_) => Self::Unknown,
-            TransferStatus::Conflict(_) => Self::Conflict,
+            TransferStatus::Conflict(_) | TransferStatus::CheckConflict(..) => Self::Conflict,
         }
     }
 }
@@ -144,20 +144,22 @@ pub fn describe_status(status: TransferStatus) -> Option<(&'static str, &'static
             "it is dated before the id window and may have settled; do not pay again if the statement shows it",
         ),
         TransferStatus::Unknown(reason) => (reason.iso_code(), reason.description()),
-        TransferStatus::Conflict(first_status) => (
-            RejectReason::IdConflict.iso_code(),
-            match first_status {
-                FirstStatus::Settled => {
-                    "a transfer with this id and other details has settled; do not pay again"
-                }
-                FirstStatus::Pending => {
-                    "a transfer with this id and other details is pending and may settle; do not pay again"
-                }
-                FirstStatus::Rejected(_) => {
-                    "a transfer with this id and other details was rejected, so neither has moved money"
-                }
-            },
-        ),
+        TransferStatus::Conflict(first_status) | TransferStatus::CheckConflict(_, first_status) => {
+            (
+                RejectReason::IdConflict.iso_code(),
+                match first_status {
+                    FirstStatus::Settled => {
+                        "a transfer with this id and other details has settled; do not pay again"
+                    }
+                    FirstStatus::Pending => {
+                        "a transfer with this id and other details is pending and may settle; do not pay again"
+                    }
+                    FirstStatus::Rejected(_) => {
+                        "a transfer with this id and other details was rejected, so neither has moved money"
+                    }
+                },
+            )
+        }
     })
 }
 

@@ -34,6 +34,15 @@ impl LedgerStore for EmptyStore {
         black_box((key, record));
     }
 
+    fn get_permanent_record(
+        &mut self,
+        _: &TransferKey,
+    ) -> Result<Option<TransferRecord>, Infallible> {
+        Ok(None)
+    }
+
+    fn put_permanent_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
+
     fn read_id_page(&mut self, _: u64) -> Result<PageRecords, Infallible> {
         Ok(Vec::new())
     }

@@ -14,6 +14,7 @@ use crate::store::{LedgerStore, Posting, TransferSource};
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore {
     pub records: BTreeMap<TransferKey, TransferRecord>,
+    pub permanent_records: BTreeMap<TransferKey, TransferRecord>,
     pub entries: BTreeMap<(BankId, Currency), Vec<AccountEntry>>,
     pub evidence: BTreeMap<View, Evidence>,
     pages: MemoryPages,
@@ -62,6 +63,22 @@ impl LedgerStore for MemoryStore {
     ) {
         self.pages.append_record(location);
         self.records.insert(key, record);
+    }
+
+    fn get_permanent_record(
+        &mut self,
+        key: &TransferKey,
+    ) -> Result<Option<TransferRecord>, Infallible> {
+        Ok(self.permanent_records.get(key).copied())
+    }
+
+    fn put_permanent_record(
+        &mut self,
+        key: TransferKey,
+        record: TransferRecord,
+        _: RecordLocation<'_>,
+    ) {
+        self.permanent_records.insert(key, record);
     }
 
     fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords, Infallible> {

@@ -99,6 +99,14 @@ pub(crate) fn hash_short_input(domain: &'static str, parts: &[&[u8]]) -> Digest 
     )
 }
 
+impl Digest {
+    /// Returns the first `LENGTH` bytes.
+    #[inline]
+    pub fn truncate<const LENGTH: usize>(&self) -> [u8; LENGTH] {
+        std::array::from_fn(|index| self.0[index])
+    }
+}
+
 pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
     Hasher::new(domain).add(value).finish()
 }

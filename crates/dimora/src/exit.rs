@@ -63,7 +63,7 @@ impl From<TransferStatus> for ExitStatus {
             TransferStatus::Settled | TransferStatus::Pending => Self::Success,
             TransferStatus::Rejected(_) => Self::Rejected,
             TransferStatus::Unknown(_) => Self::Unknown,
-            TransferStatus::Conflict(_) => Self::Conflict,
+            TransferStatus::Conflict(_) | TransferStatus::CheckConflict(..) => Self::Conflict,
         }
     }
 }

@@ -495,6 +495,7 @@ impl MockCluster {
             status,
             height: 1,
             is_duplicate: false,
+            is_replay: false,
         };
         match state.lies[node.index()] {
             Some(Lie::AlteredOutcome) => proof.outcome = Outcome::Transfers(vec![rejection]),

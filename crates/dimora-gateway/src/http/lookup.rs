@@ -79,6 +79,7 @@ pub async fn get_transfer(
         status,
         height,
         is_duplicate: false,
+        is_replay: false,
     };
     let mut report = TransferReport::from_result(id, &result);
     if answer.value.is_none() && payer == own_bank {

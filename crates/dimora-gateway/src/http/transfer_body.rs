@@ -80,6 +80,7 @@ impl TransferBody {
             is_linked: self.is_linked,
             payee: *(payees.get(self.payee.as_str()))
                 .ok_or_else(|| ApiError::from_unknown_bank("payee", &self.payee))?,
+            repeat_checks: Default::default(),
         })
     }
 }

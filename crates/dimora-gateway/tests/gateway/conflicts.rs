@@ -12,6 +12,7 @@ fn build_report(format: ReportFormat, first_status: FirstStatus) -> String {
         status: TransferStatus::Conflict(first_status),
         height: 7,
         is_duplicate: true,
+        is_replay: false,
     };
     let mut builder = ReportBuilder::new(format, Timestamp(0));
     builder.add_transfer(

@@ -20,6 +20,7 @@ fn build_report(input: &str, format: ReportFormat, status: Option<TransferStatus
                 status,
                 height: 9,
                 is_duplicate: false,
+                is_replay: false,
             };
             TransferReport::from_result(instruction.id, &result)
         }

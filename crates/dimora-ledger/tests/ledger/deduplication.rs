@@ -19,6 +19,7 @@ fn only_payment_details_distinguish_a_conflict_from_a_duplicate() {
         status: Settled,
         height: 1,
         is_duplicate: true,
+        is_replay: false,
     };
     for transfer in [
         first.clone(),
@@ -96,6 +97,7 @@ fn a_rejection_stays_after_cover_arrives() {
         status: Rejected(InsufficientFunds),
         height: 1,
         is_duplicate: true,
+        is_replay: false,
     };
     assert_eq!(fixture.send_transfer(1, &transfer), expected);
 }

@@ -46,6 +46,7 @@ fn the_first_decision_is_final() {
             status,
             height: 2,
             is_duplicate: false,
+            is_replay: false,
         };
         let repeated = TransferResult {
             is_duplicate: true,

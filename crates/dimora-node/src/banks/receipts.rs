@@ -240,6 +240,7 @@ mod tests {
             status,
             height: u64::MAX,
             is_duplicate: true,
+            is_replay: false,
         };
         let proof = OutcomeProof {
             request_digest: Digest::default(),

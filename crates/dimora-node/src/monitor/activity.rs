@@ -158,6 +158,7 @@ mod tests {
             status: TransferStatus::Settled,
             height: 1,
             is_duplicate,
+            is_replay: false,
         };
         let outcome = Outcome::Transfers(vec![result; transfer_count]);
         TransferCounts::from_outcomes([outcome].iter())

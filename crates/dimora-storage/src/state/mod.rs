@@ -217,6 +217,13 @@ impl LedgerStore for StateAccess<'_> {
         self.ids.put_record(&key, location);
     }
 
+    // Execution does not use the permanent log yet.
+    fn get_permanent_record(&mut self, _: &TransferKey) -> Result<Option<TransferRecord>> {
+        Ok(None)
+    }
+
+    fn put_permanent_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
+
     fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords> {
         self.ids.read_page(page_number)
     }

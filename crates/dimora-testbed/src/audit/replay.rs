@@ -28,6 +28,7 @@ const READ_AHEAD_COUNT: usize = 64;
 #[derive(Default)]
 struct ReplayStore {
     records: foldhash::HashMap<TransferKey, TransferRecord>,
+    permanent_records: foldhash::HashMap<TransferKey, TransferRecord>,
     pages: MemoryPages,
     accounts: Vec<Account>,
     evidence: Vec<Evidence>,
@@ -52,6 +53,22 @@ impl LedgerStore for ReplayStore {
     ) {
         self.pages.append_record(location);
         self.records.insert(key, record);
+    }
+
+    fn get_permanent_record(
+        &mut self,
+        key: &TransferKey,
+    ) -> Result<Option<TransferRecord>, Infallible> {
+        Ok(self.permanent_records.get(key).copied())
+    }
+
+    fn put_permanent_record(
+        &mut self,
+        key: TransferKey,
+        record: TransferRecord,
+        _: RecordLocation<'_>,
+    ) {
+        self.permanent_records.insert(key, record);
     }
 
     fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords, Infallible> {

@@ -97,6 +97,7 @@ impl Run {
                 status,
                 height,
                 is_duplicate: false,
+                is_replay: false,
             }),
         })
     }

@@ -171,7 +171,8 @@ impl KeyGroup<'_> {
             // The workload sends only well-formed transfers with current creation times.
             TransferStatus::Rejected(_)
             | TransferStatus::Unknown(_)
-            | TransferStatus::Conflict(_) => false,
+            | TransferStatus::Conflict(_)
+            | TransferStatus::CheckConflict(..) => false,
         };
         // Apart from `pending`, the first decision on a key is the answer to every later call.
         let is_contradicted = status != TransferStatus::Pending

@@ -89,7 +89,11 @@ fn count_transfers(history: &History) -> TransferCounts {
         counts.refused += u64::from(call.exchange.response == Response::Refused);
         match call.result.map(|result| result.status) {
             Some(TransferStatus::Settled | TransferStatus::Pending) => counts.settled += 1,
-            Some(TransferStatus::Rejected(_) | TransferStatus::Conflict(_)) => counts.rejected += 1,
+            Some(
+                TransferStatus::Rejected(_)
+                | TransferStatus::Conflict(_)
+                | TransferStatus::CheckConflict(..),
+            ) => counts.rejected += 1,
             Some(TransferStatus::Unknown(_)) | None => counts.unanswered += 1,
         }
     }

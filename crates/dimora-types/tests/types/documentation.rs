@@ -52,6 +52,7 @@ fn the_published_vectors_match() {
             status,
             height: 7,
             is_duplicate,
+            is_replay: false,
         }])
     };
     let settled = build_outcome(TransferStatus::Settled, false);
@@ -71,6 +72,7 @@ fn the_published_vectors_match() {
         details: PaymentDetails::new(&transfer, RuleVersion::V1),
         height: 7,
         retain_until: CREATED_AT.saturating_add(DEFAULT_ID_WINDOW),
+        extension: Default::default(),
     };
     let leaf = hash_outcome(&request.digest(), NodeId(3), &settled);
     let header = BlockHeader {
@@ -192,6 +194,7 @@ fn the_published_result_codes_match() {
         };
     }
     let rows = format_rows!(RejectReason).chain(format_rows!(UnknownReason));
+    let rows = rows.chain(format_rows!(ConflictReason));
     let mut expected: Vec<_> = rows.chain(format_rows!(RequestFailure)).collect();
     let page = read_page("result-codes.md");
     let is_code_row = |line: &&str| line.as_bytes().get(2).is_some_and(u8::is_ascii_digit);

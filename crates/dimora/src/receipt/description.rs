@@ -81,6 +81,18 @@ pub fn describe_receipt(
                 format!("Lookup: {identifier} identifies {result}"),
             )
         }
+        (Outcome::HasUnguardedIds(has_ids), ..) => describe(
+            json!({ "kind": "unguarded_ids", "has_unguarded_ids": has_ids }),
+            format!("The id window can hold transfers from before rule version 4: {has_ids}"),
+        ),
+        (Outcome::Pins(pins), ..) => {
+            let [start, end] = [pins.start, pins.end]
+                .map(|count| count.map_or("no pin".to_owned(), |it| format!("{it} entries")));
+            describe(
+                json!({ "kind": "pins", "start": pins.start, "end": pins.end }),
+                format!("A statement of {owner} has {start} at its start, and {end} at its end"),
+            )
+        }
         (Outcome::AdminSequence(sequence), ..) => describe(
             json!({ "kind": "admin_sequence", "sequence": sequence }),
             format!("The next administration command has number {sequence}"),

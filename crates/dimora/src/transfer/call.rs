@@ -129,6 +129,7 @@ impl Call {
             status,
             height,
             is_duplicate,
+            ..
         } = get_result(&verified.value);
         (report.status, report.reason) = (status.as_str(), status.reason());
         (report.height, report.is_duplicate) = (Some(height), is_duplicate);

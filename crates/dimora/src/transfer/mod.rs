@@ -118,6 +118,7 @@ async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {
         status: TransferStatus::Unknown(UnknownReason::NotFound),
         height: answer.as_ref().map_or(0, Verified::height),
         is_duplicate: false,
+        is_replay: false,
     };
     if let Ok(Verified {
         value: Some(record),

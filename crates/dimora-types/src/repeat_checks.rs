@@ -1,0 +1,131 @@
+//! What a payer adds to a transfer so that the ledger recognises a repeat that its id and its date
+//! would not show.
+//!
+//! Encoding: one byte of flags, then each present guard (key of 16 bytes, value of 8) and the
+//! customers' digest (4). Flag 1 is `is_undated` and flag 2 the digest. Bits 2 and 3 hold the first
+//! guard's [`GuardMode`], bits 4 and 5 the second's, and 0 there means no guard. A transfer without
+//! checks omits the byte, so it is never 0.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::{read_if_flagged, write_if_present};
+use crate::hash::hash_value;
+use crate::varint::build_decode_error;
+
+const FLAG_UNDATED: u8 = 1;
+const FLAG_CUSTOMERS: u8 = 2;
+/// The position of each guard's mode in the flags.
+const GUARD_MODE_SHIFTS: [u32; 2] = [2, 4];
+const KNOWN_FLAGS: u8 = 63;
+
+/// None of these is a payment detail, except that two digests of customers must be equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RepeatChecks {
+    /// A later copy of the transfer may have any creation time, so its id must never be forgotten.
+    pub is_undated: bool,
+    pub guards: [Option<Guard>; 2],
+    /// A digest of the debtor and the creditor.
+    pub customer_digest: Option<u32>,
+}
+
+/// A new id executes only if none of its payer's transfers has written `key` with another `value`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Guard {
+    pub key: [u8; 16],
+    pub value: [u8; 8],
+    pub mode: GuardMode,
+}
+
+/// When a transfer writes its guard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GuardMode {
+    /// With a rejection too. The guard of an undated transfer is permanent.
+    AnyOutcome = 1,
+    /// When the transfer settles or reserves. The guard is never permanent.
+    OnSuccess = 2,
+    /// Never. It is compared with what transfers of the other modes have written.
+    CheckOnly = 3,
+}
+
+impl Guard {
+    /// Hashes `key` and `value`.
+    pub fn new(
+        key: &(impl BorshSerialize + ?Sized),
+        value: &(impl BorshSerialize + ?Sized),
+        mode: GuardMode,
+    ) -> Self {
+        Self {
+            key: hash_value("dimora/guard-key/1", key).truncate(),
+            value: hash_value("dimora/guard-value/1", value).truncate(),
+            mode,
+        }
+    }
+}
+
+impl RepeatChecks {
+    pub const NONE: Self = Self {
+        is_undated: false,
+        guards: [None; 2],
+        customer_digest: None,
+    };
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        *self == Self::NONE
+    }
+
+    pub fn list_guards(&self) -> impl Iterator<Item = &Guard> {
+        self.guards.iter().flatten()
+    }
+
+    /// The number of keys that execution looks up for these checks, beside the transfer's id.
+    pub fn count_lookups(&self) -> usize {
+        let guard_count = self.list_guards().count();
+        let permanent_guards = (self.list_guards()).filter(|it| it.mode != GuardMode::OnSuccess);
+        guard_count + usize::from(self.is_undated) * (1 + permanent_guards.count())
+    }
+}
+
+impl BorshSerialize for RepeatChecks {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut flags = (FLAG_UNDATED * u8::from(self.is_undated))
+            | (FLAG_CUSTOMERS * u8::from(self.customer_digest.is_some()));
+        for (guard, shift) in self.guards.iter().zip(GUARD_MODE_SHIFTS) {
+            flags |= guard.map_or(0, |guard| guard.mode as u8) << shift;
+        }
+        flags.serialize(writer)?;
+        for guard in self.list_guards() {
+            (guard.key, guard.value).serialize(writer)?;
+        }
+        write_if_present(self.customer_digest.as_ref(), writer)
+    }
+}
+
+impl BorshDeserialize for RepeatChecks {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let flags = u8::deserialize_reader(reader)?;
+        if flags == 0 || flags & !KNOWN_FLAGS != 0 {
+            return Err(build_decode_error(format!(
+                "the repeat checks have invalid flags {flags:#x}"
+            )));
+        }
+        let mut guards = [None; 2];
+        for (guard, shift) in guards.iter_mut().zip(GUARD_MODE_SHIFTS) {
+            let mode = match (flags >> shift) & 3 {
+                0 => continue,
+                1 => GuardMode::AnyOutcome,
+                2 => GuardMode::OnSuccess,
+                _ => GuardMode::CheckOnly,
+            };
+            let (key, value) = BorshDeserialize::deserialize_reader(reader)?;
+            *guard = Some(Guard { key, value, mode });
+        }
+        Ok(Self {
+            is_undated: flags & FLAG_UNDATED != 0,
+            guards,
+            customer_digest: read_if_flagged(flags & FLAG_CUSTOMERS, reader)?,
+        })
+    }
+}
