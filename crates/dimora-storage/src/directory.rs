@@ -12,15 +12,12 @@ use siphasher::sip::SipHasher13;
 
 use crate::disk::{Disk, DiskFile, PrefixedDisk};
 use crate::error::{IoContext, Result, tolerate_damage};
-use crate::format::is_managed_file;
-use crate::index::RUN_NAMES;
+use crate::layout::{
+    CHECKPOINT_NAME, COPY_SUFFIX, DAMAGED_SUFFIX, JOURNAL_NAME, NamePattern, RUN_NAMES,
+    SEGMENT_NAMES, TEMPORARY_SUFFIX, is_managed_file,
+};
 use crate::record::{FILE_HEADER_BYTES, RecordFile, RecordKind};
 
-pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
-/// Ends the name of the second copy of a value that no other file could rebuild.
-pub(crate) const COPY_SUFFIX: &str = ".copy";
-/// Ends the name of a file that is never read again.
-pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
 /// A copy is synced in steps of this size, so that it does not delay the syncs of the log.
 const COPY_CHUNK_BYTES: u64 = 4 << 20;
 const DIRECTORY_NAME: &str = "the data directory";
@@ -33,27 +30,6 @@ pub(crate) struct DataDirectory {
     cluster_id: Digest,
     seed: u128,
     created_file_count: Arc<AtomicU64>,
-}
-
-/// The names `<prefix>-<number>.<extension>`, with the number padded so that they sort.
-#[derive(Clone, Copy)]
-pub(crate) struct NamePattern {
-    pub prefix: &'static str,
-    pub extension: &'static str,
-}
-
-impl NamePattern {
-    pub fn format_name(self, number: u64) -> String {
-        format!("{}-{number:012}.{}", self.prefix, self.extension)
-    }
-
-    pub fn parse_name(self, name: &str) -> Option<u64> {
-        let rest = name.strip_prefix(self.prefix)?.strip_prefix('-')?;
-        rest.strip_suffix(self.extension)?
-            .strip_suffix('.')?
-            .parse()
-            .ok()
-    }
 }
 
 impl DataDirectory {
@@ -130,6 +106,24 @@ impl DataDirectory {
     pub fn open_file(&self, name: &str) -> Result<RecordFile> {
         let file = self.disk.open_file(name).add_context("open", name)?;
         RecordFile::open(name, file, self.cluster_id)
+    }
+
+    /// Returns the highest version among the journal, the checkpoint and the newest segment, or 0. It
+    /// fails if one belongs to another cluster or has an unknown version.
+    pub fn read_newest_version(&self) -> Result<u32> {
+        let segment_height = self.list_numbers(SEGMENT_NAMES)?.pop();
+        let segment_name = segment_height.map(|height| SEGMENT_NAMES.format_name(height));
+        let mut version = 0;
+        for name in [JOURNAL_NAME, CHECKPOINT_NAME]
+            .into_iter()
+            .chain(segment_name.as_deref())
+        {
+            match self.open_file(name) {
+                Err(error) if error.is_damage() => {}
+                file => version = version.max(file?.version),
+            }
+        }
+        Ok(version)
     }
 
     /// Opens the file of `handle` again, and writes its header anew if that is damaged.

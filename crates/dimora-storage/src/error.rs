@@ -7,6 +7,8 @@ use dimora_ledger::SnapshotError;
 use dimora_types::{Digest, Directory, Height, NodeId, PublicKey};
 use rustix::io::Errno;
 
+use crate::layout::CHECKPOINT_NAME;
+
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -209,7 +211,7 @@ impl StorageError {
             Self::Io { file, .. } | Self::Damaged { file, .. } | Self::Unreadable { file, .. } => {
                 Self::DamagedBackup(file)
             }
-            _ => Self::DamagedBackup(crate::state::CHECKPOINT_NAME.to_owned()),
+            _ => Self::DamagedBackup(CHECKPOINT_NAME.to_owned()),
         }
     }
 

@@ -15,15 +15,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use dimora_types::{BlockHeader, Height};
 use parking_lot::Mutex;
 
-use crate::directory::{DataDirectory, NamePattern};
+use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage};
+use crate::layout::HEADER_NAMES;
 use crate::log::LogReader;
 use crate::unconfirmed::UnconfirmedHeights;
-
-pub(crate) const HEADER_NAMES: NamePattern = NamePattern {
-    prefix: "headers",
-    extension: "dat",
-};
 
 /// Bounds a file, which a lookup reads whole, to half a megabyte.
 const FILE_HEIGHT_COUNT: Height = 4096;

@@ -10,17 +10,16 @@ use dimora_types::{
     hash_value,
 };
 
-use crate::backup::{MANIFEST_NAME, is_original_backup};
+use crate::backup::is_original_backup;
 use crate::commit::Sequences;
-use crate::directory::{COPY_SUFFIX, DAMAGED_SUFFIX, DataDirectory};
+use crate::directory::DataDirectory;
 use crate::error::{IoContext, Result, StorageError, is_media_error, tolerate_damage};
-use crate::format::{is_store_file, read_newest_version};
-use crate::journal::{JOURNAL_NAME, Journal};
-use crate::log::SEGMENT_NAMES;
+use crate::journal::Journal;
+use crate::layout::{
+    CHECKPOINT_NAME, COPY_SUFFIX, DAMAGED_SUFFIX, IDENTITY_NAME, JOURNAL_NAME, MANIFEST_NAME,
+    SEGMENT_NAMES, is_store_file,
+};
 use crate::staging::is_uncommitted;
-use crate::state::CHECKPOINT_NAME;
-
-pub(crate) const IDENTITY_NAME: &str = "identity";
 
 const MAX_IDENTITY_BYTES: u64 = 512;
 
@@ -93,7 +92,7 @@ fn read_identity(
     purpose: Purpose,
     owner: Option<&Owner>,
 ) -> Result<Option<Identity>> {
-    read_newest_version(directory)?;
+    directory.read_newest_version()?;
     if !directory.contains_value(IDENTITY_NAME)? {
         return Ok(None);
     }
@@ -177,7 +176,7 @@ pub(crate) fn inspect_directory(
         None => owner.is_none() && names.iter().any(|name| name.starts_with(JOURNAL_NAME)),
     };
     // The identity is written before any file of a later version.
-    let is_own = shows_owner && read_newest_version(directory)? <= 1;
+    let is_own = shows_owner && directory.read_newest_version()? <= 1;
     Ok(if is_own {
         Origin::OwnUnnamed
     } else {

@@ -11,13 +11,8 @@ use dimora_types::encode;
 use crate::commit::{CommitScanner, CommitWriter, Sequences, rewrite_commit};
 use crate::directory::DataDirectory;
 use crate::error::{IoContext, Result, StorageError, is_media_error};
+use crate::layout::{JOURNAL_NAME, PREVIOUS_NAME, SPARE_NAME};
 use crate::record::{FILE_HEADER_BYTES, RawBytes, Record, RecordFile, RecordKind};
-
-pub(crate) const JOURNAL_NAME: &str = "journal";
-/// The file that the next replacement overwrites.
-pub(crate) const SPARE_NAME: &str = "journal.spare";
-/// The name of the old journal while it swaps places with the spare file.
-pub(crate) const PREVIOUS_NAME: &str = "journal.previous";
 
 /// No LZ4 block expands by more than this factor.
 const MAX_EXPANSION: usize = 255;

@@ -9,7 +9,6 @@ use dimora_types::{
 };
 use parking_lot::Mutex;
 
-use crate::directory::NamePattern;
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::headers::HeaderStore;
 use crate::ids::PageFile;
@@ -34,13 +33,6 @@ pub(crate) struct StoreSettings {
     pub cluster: ClusterFile,
     pub options: StoreOptions,
 }
-
-/// An empty file whose number is the time of the last backup in milliseconds. It has no content,
-/// so that the node can read it whichever user has made the backup.
-pub(crate) const BACKUP_TIME_NAMES: NamePattern = NamePattern {
-    prefix: "backup",
-    extension: "time",
-};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HistoryPage {

@@ -5,7 +5,7 @@
 //! record = CRC-32 | payload length u32 | kind u8 | payload
 //! ```
 //!
-//! The header's layout is the same in all versions, and `format.rs` lists those of each kind.
+//! The header's layout is the same in all versions, and `layout.rs` lists those of each kind.
 //! A record's checksum covers the salt and the record's offset. So a misdirected write fails it,
 //! and a bank cannot craft a payment reference that recovery mistakes for a record.
 
@@ -17,7 +17,7 @@ use dimora_types::{Digest, decode, encode};
 
 use crate::disk::DiskFile;
 use crate::error::{IoContext, Result, StorageError, is_media_error};
-use crate::format::{get_format_version, is_derived};
+use crate::layout::{get_format_version, is_derived};
 
 pub(crate) const FILE_HEADER_BYTES: u64 = 56;
 pub(crate) const RECORD_HEADER_BYTES: usize = 9;

@@ -14,15 +14,11 @@ use dimora_types::{Height, RecoveredState};
 use crate::commit::{Sequences, rewrite_commit};
 use crate::error::{Result, tolerate_damage};
 use crate::executor::Executor;
-use crate::format::get_format_version;
-use crate::journal::{JOURNAL_NAME, Journal, JournalContent};
-use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, SegmentScan};
-
-/// Exists from the loss of the journal until the core replaces it.
-pub(crate) const DAMAGE_MARKER_NAME: &str = "recovering";
-
-/// The same for lost records of the log.
-pub(crate) const LOG_DAMAGE_MARKER_NAME: &str = "log-damage";
+use crate::journal::{Journal, JournalContent};
+use crate::layout::{
+    DAMAGE_MARKER_NAME, JOURNAL_NAME, LOG_DAMAGE_MARKER_NAME, SEGMENT_NAMES, get_format_version,
+};
+use crate::log::{LogAppender, LogReader, SegmentScan};
 
 pub(crate) struct RecoveredFiles {
     pub appender: LogAppender,

@@ -12,10 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::directory::DataDirectory;
 use crate::disk::{Disk, DiskFile};
 use crate::error::Result;
-use crate::format::is_managed_file;
-
-pub(crate) const STAGED_PREFIX: &str = "staged-";
-pub(crate) const COMMIT_NAME: &str = "staged.commit";
+use crate::layout::{COMMIT_NAME, STAGED_PREFIX, is_managed_file};
 
 /// The old files that a commit takes away. A staged file replaces one of its name in any case.
 #[derive(Default, BorshSerialize, BorshDeserialize)]

@@ -11,8 +11,7 @@ use dimora_types::Height;
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
-
-pub(crate) const UNCONFIRMED_NAME: &str = "unconfirmed-heights";
+use crate::layout::UNCONFIRMED_NAME;
 
 /// Ascending, disjoint and not adjacent.
 #[derive(Clone, Default, PartialEq, Eq)]

@@ -8,9 +8,10 @@ use dimora_types::{BlockCertificate, GroupCommit};
 use crate::commit::Sequences;
 use crate::error::{Result, StorageError};
 use crate::journal::Journal;
+use crate::layout::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
 use crate::log::{LogAppender, LogReader};
 use crate::options::StoreOptions;
-use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME, RecoveredFiles};
+use crate::recovery::RecoveredFiles;
 use crate::worker::Worker;
 
 /// Certificates wait for the next write to the log. At this limit they cause one.

@@ -20,11 +20,10 @@ use super::state_files::{Directories, StateFiles};
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
-use crate::identity::IDENTITY_NAME;
+use crate::layout::{BACKUP_TIME_NAMES, EVIDENCE_NAMES, IDENTITY_NAME};
 use crate::log::ArchiveList;
-use crate::reader::BACKUP_TIME_NAMES;
 use crate::staging::{RetiredFiles, Staging, open_committed};
-use crate::state::{EVIDENCE_NAMES, retry_read};
+use crate::state::retry_read;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BackupScope {

@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use dimora_types::{ClusterFile, Height, Tip};
 
 use super::create::check_cancellation;
-use super::manifest::{MANIFEST_NAME, Manifest};
+use super::manifest::Manifest;
 use super::segments::{SegmentSummary, find_certified_height};
 use super::{BackupOptions, BackupScope};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::log::{LogReader, SEGMENT_NAMES, SegmentScan};
+use crate::layout::{MANIFEST_NAME, SEGMENT_NAMES};
+use crate::log::{LogReader, SegmentScan};
 use crate::staging::is_uncommitted;
 
 /// The default stands for an empty directory.

@@ -4,16 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::Height;
 
 use super::BackupScope;
-use crate::directory::{DataDirectory, TEMPORARY_SUFFIX};
+use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::format::{is_managed_file, read_newest_version};
-use crate::identity::IDENTITY_NAME;
-use crate::journal::JOURNAL_NAME;
-use crate::log::SEGMENT_NAMES;
+use crate::layout::{
+    IDENTITY_NAME, JOURNAL_NAME, MANIFEST_NAME, SEGMENT_NAMES, TEMPORARY_SUFFIX, is_managed_file,
+};
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
 use crate::staging::is_uncommitted;
-
-pub(crate) const MANIFEST_NAME: &str = "manifest";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
@@ -138,7 +135,7 @@ pub(crate) fn check_completeness(directory: &DataDirectory) -> Result<(Completen
         let cause = format!("its creation was interrupted, and left {name}");
         return Err(StorageError::IncompleteBackup(cause));
     }
-    if read_newest_version(directory)? > 1 {
+    if directory.read_newest_version()? > 1 {
         let cause = format!("the file {MANIFEST_NAME} is missing");
         return Err(StorageError::IncompleteBackup(cause));
     }

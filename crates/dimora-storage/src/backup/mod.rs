@@ -13,7 +13,7 @@ mod state_files;
 
 pub use create::{BackupOptions, BackupReport, BackupScope, create_backup, record_backup_time};
 pub use manifest::Completeness;
-pub(crate) use manifest::{MANIFEST_NAME, Manifest, check_completeness, is_original_backup};
+pub(crate) use manifest::{Manifest, check_completeness, is_original_backup};
 pub(crate) use restore::restore_in_place;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
 pub use space::LOW_SPACE_PERCENT;

@@ -15,9 +15,9 @@ use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::headers::HeaderStore;
 use crate::identity::copy_identity;
-use crate::journal::{JOURNAL_NAME, Journal, JournalContent};
-use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, SegmentScan};
-use crate::recovery::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
+use crate::journal::{Journal, JournalContent};
+use crate::layout::{DAMAGE_MARKER_NAME, JOURNAL_NAME, LOG_DAMAGE_MARKER_NAME, SEGMENT_NAMES};
+use crate::log::{LogAppender, LogReader, SegmentScan};
 
 pub(super) struct PreviousDirectory {
     log: LogReader,

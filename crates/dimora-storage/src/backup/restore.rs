@@ -13,7 +13,7 @@ use dimora_types::{
 
 use super::create::check_cancellation;
 use super::execution::CheckedExecution;
-use super::manifest::{Completeness, MANIFEST_NAME, check_completeness};
+use super::manifest::{Completeness, check_completeness};
 use super::previous::PreviousDirectory;
 use super::space::check_space;
 use crate::commit::Sequences;
@@ -21,12 +21,13 @@ use crate::directory::DataDirectory;
 use crate::disk::{Disk, RetryingDisk};
 use crate::error::{StorageError, tolerate_damage};
 use crate::executor::Executor;
-use crate::format::is_store_file;
 use crate::headers::HeaderStore;
-use crate::identity::{IDENTITY_NAME, Purpose, write_identity};
-use crate::log::{LogAppender, LogReader, SEGMENT_NAMES};
+use crate::identity::{Purpose, write_identity};
+use crate::layout::{
+    DAMAGE_MARKER_NAME, IDENTITY_NAME, JOURNAL_NAME, MANIFEST_NAME, SEGMENT_NAMES, is_store_file,
+};
+use crate::log::{LogAppender, LogReader};
 use crate::options::StoreOptions;
-use crate::recovery::DAMAGE_MARKER_NAME;
 use crate::staging::{RetiredFiles, Staging, finish_commit, is_uncommitted, open_committed};
 use crate::state::{StateSource, StoredHistory, StoredState, import_history};
 use crate::verify::{BlockGroups, VerifyError, find_certificate, install_checkpoint, open_log};
@@ -121,7 +122,7 @@ pub(crate) fn restore_in_place(
     let is_superseded = |name: &String| match SEGMENT_NAMES.parse_name(name) {
         Some(height) => report.cut_block_count == 0 || Some(&height) < last_kept,
         None if name == MANIFEST_NAME || name.starts_with(IDENTITY_NAME) => true,
-        None => report.checkpoint_height == 0 && !name.starts_with(crate::journal::JOURNAL_NAME),
+        None => report.checkpoint_height == 0 && !name.starts_with(JOURNAL_NAME),
     };
     let mut names = directory.list_files()?;
     names.retain(|name| is_store_file(name) || name.starts_with(IDENTITY_NAME));

@@ -12,7 +12,8 @@ use super::create::check_cancellation;
 use super::earlier::EarlierBackup;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::log::{LogAppender, LogReader, SEGMENT_NAMES, SegmentScan, read_start};
+use crate::layout::SEGMENT_NAMES;
+use crate::log::{LogAppender, LogReader, SegmentScan, read_start};
 
 /// The ends of a segment without damage.
 #[derive(Clone, Copy)]

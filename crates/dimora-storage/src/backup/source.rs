@@ -8,8 +8,8 @@ use super::state_files::StateCandidate;
 use super::{BackupOptions, BackupScope};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::layout::EVIDENCE_NAMES;
 use crate::log::{ArchiveList, LogReader};
-use crate::state::EVIDENCE_NAMES;
 
 pub(super) struct Source {
     pub state: StateCandidate,

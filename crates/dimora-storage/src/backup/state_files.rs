@@ -14,10 +14,9 @@ use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::ids::PageFile;
 use crate::index::Run;
+use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES};
 use crate::record::RecordFile;
-use crate::state::{
-    CHECKPOINT_NAME, Checkpoint, HISTORY_NAME, HISTORY_RUN_NAMES, StoredHistory, StoredState,
-};
+use crate::state::{Checkpoint, StoredHistory, StoredState};
 
 /// The checked files of one directory.
 #[derive(Default)]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 pub use file::{FileDisk, inherit_owner};
 pub(crate) use prefixed::PrefixedDisk;
-pub(crate) use retrying::{PROBE_NAME, RetryingDisk};
+pub(crate) use retrying::RetryingDisk;
 
 /// One flat directory. File names contain no path separator.
 pub trait Disk: Send + Sync {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::{Disk, DiskFile, DiskSpace};
-use crate::format::is_managed_file;
+use crate::layout::is_managed_file;
 
 /// The store's files on `disk` whose names start with `prefix`, under their names without it.
 pub(crate) struct PrefixedDisk {

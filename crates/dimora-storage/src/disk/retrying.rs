@@ -12,13 +12,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Disk, DiskFile, DiskSpace};
-use crate::directory::{COPY_SUFFIX, TEMPORARY_SUFFIX};
 use crate::error::{is_media_error, is_space_error};
-use crate::identity::IDENTITY_NAME;
-use crate::journal::SPARE_NAME;
-use crate::log::SEGMENT_NAMES;
+use crate::layout::{
+    COPY_SUFFIX, IDENTITY_NAME, PROBE_NAME, SEGMENT_NAMES, SPARE_NAME, TEMPORARY_SUFFIX,
+};
 
-pub(crate) const PROBE_NAME: &str = "probe";
 /// A file system may keep a smaller file, or one that compresses, in its cached metadata.
 const PROBE_BYTES: usize = 64 << 10;
 

@@ -27,7 +27,7 @@ pub(crate) use entry::encode_id_key;
 use entry::{IdEntry, IdHash};
 use lookahead::Lookahead;
 use memtable::Memtable;
-pub(crate) use page_file::{PAGE_FILE_NAMES, PageFile};
+pub(crate) use page_file::PageFile;
 use page_store::PageStore;
 use prepared::PreparedBlock;
 

@@ -9,15 +9,10 @@ use dimora_ledger::{Generation, ID_PAGE_BYTES, hash_id_page};
 use dimora_types::Digest;
 
 use crate::backup::check_space;
-use crate::directory::{DataDirectory, NamePattern};
+use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
+use crate::layout::PAGE_FILE_NAMES;
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
-
-/// The number is that of the first page.
-pub(crate) const PAGE_FILE_NAMES: NamePattern = NamePattern {
-    prefix: "ids",
-    extension: "pages",
-};
 
 const PAGE_RECORD_BYTES: usize = RECORD_HEADER_BYTES + ID_PAGE_BYTES;
 

@@ -7,9 +7,10 @@ use dimora_ledger::{
     Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page,
 };
 
-use super::page_file::{PAGE_FILE_NAMES, PageFile};
+use super::page_file::PageFile;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
+use crate::layout::PAGE_FILE_NAMES;
 
 /// Consecutive pages, of which the last may be incomplete.
 #[derive(Default)]

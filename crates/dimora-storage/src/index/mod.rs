@@ -26,7 +26,7 @@ use memtable::Memtable;
 pub(crate) use merge::select_tier_inputs;
 use merge::{Merge, MergeDamage, select_inputs};
 use parking_lot::Mutex;
-pub(crate) use run::{RUN_NAMES, Run, RunDescriptor, remove_runs};
+pub(crate) use run::{Run, RunDescriptor, remove_runs};
 pub(crate) use run_set::{MergeJob, RunFlush, RunOutput, RunSet};
 pub(crate) use run_writer::RunWriter;
 

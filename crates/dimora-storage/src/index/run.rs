@@ -13,14 +13,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::bucket::{BUCKET_BYTES, Bucket, FilterMask, select_bucket};
-use crate::directory::{DataDirectory, NamePattern};
+use crate::directory::DataDirectory;
 use crate::error::{IoContext, Result, StorageError};
 use crate::record::RecordFile;
-
-pub(crate) const RUN_NAMES: NamePattern = NamePattern {
-    prefix: "index",
-    extension: "run",
-};
 
 /// The buckets that a sequential reader takes at once.
 pub(super) const READ_BUCKET_COUNT: u64 = 128;

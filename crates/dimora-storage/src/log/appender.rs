@@ -7,12 +7,12 @@ use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedP
 
 use super::batch_record::{BatchEncoder, BatchForm};
 use super::segment::{
-    BatchReference, BlockRecord, LaneTips, SEGMENT_NAMES, Segment, SegmentScan, SegmentTable,
-    is_above_cut,
+    BatchReference, BlockRecord, LaneTips, Segment, SegmentScan, SegmentTable, is_above_cut,
 };
 use crate::commit::{CommitWriter, Sequences};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::layout::SEGMENT_NAMES;
 use crate::record::RecordKind;
 
 /// A full segment is sealed only once the pending batches, which the next segment repeats, are

@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use dimora_types::Height;
 
-use super::{LogReader, SEGMENT_NAMES};
-use crate::directory::{COPY_SUFFIX, DataDirectory};
+use super::LogReader;
+use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::layout::{ARCHIVE_LIST_NAME, COPY_SUFFIX, SEGMENT_NAMES};
 use crate::record::RecordFile;
-
-pub(crate) const ARCHIVE_LIST_NAME: &str = "archive-list";
 
 /// A file's salt, and its creation id, which a copy with the same salt lacks.
 type Fingerprint = (u64, Option<u128>);

@@ -14,10 +14,8 @@ mod segment;
 mod unchecked_segments;
 
 pub(crate) use appender::LogAppender;
-pub(crate) use archive_list::{ARCHIVE_LIST_NAME, ArchiveList};
+pub(crate) use archive_list::ArchiveList;
 pub(crate) use batch_record::OPTIONAL_BATCH_BYTES;
 pub(crate) use reader::{LogReader, read_table};
-pub(crate) use segment::{
-    SEGMENT_NAMES, Segment, SegmentScan, StoredBlock, TABLE_NAMES, read_start,
-};
+pub(crate) use segment::{Segment, SegmentScan, StoredBlock, read_start};
 pub(crate) use unchecked_segments::UncheckedSegments;

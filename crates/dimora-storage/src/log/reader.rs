@@ -10,14 +10,13 @@ use std::sync::atomic::AtomicBool;
 use dimora_types::{Block, BlockCertificate, Height, SignedProposal};
 use parking_lot::Mutex;
 
-use super::archive_list::{ARCHIVE_LIST_NAME, ArchiveList};
-use super::segment::{
-    SEGMENT_NAMES, Segment, SegmentScan, SegmentTable, StoredBlock, TABLE_NAMES, read_start,
-};
+use super::archive_list::ArchiveList;
+use super::segment::{Segment, SegmentScan, SegmentTable, StoredBlock, read_start};
 use crate::commit::has_group_commit;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::layout::{ARCHIVE_LIST_NAME, SEGMENT_NAMES, TABLE_NAMES};
 use crate::record::{RecordFile, RecordKind};
 
 /// The least recently used sealed segment is closed at this limit.

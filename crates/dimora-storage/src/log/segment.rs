@@ -11,20 +11,8 @@ use dimora_types::{
 
 use super::batch_record::BatchDecoder;
 use crate::commit::{CommitScanner, FIRST_RECORD_OFFSET, Sequences};
-use crate::directory::NamePattern;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::{Record, RecordFile, RecordKind};
-
-pub(crate) const SEGMENT_NAMES: NamePattern = NamePattern {
-    prefix: "segment",
-    extension: "log",
-};
-
-/// A sealed segment's [`SegmentTable`]. It only saves a scan, so it may be absent.
-pub(crate) const TABLE_NAMES: NamePattern = NamePattern {
-    prefix: "segment",
-    extension: "table",
-};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlockRecord {

@@ -11,6 +11,7 @@ use dimora_types::{Height, SignedProposal};
 use super::LogReader;
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
+use crate::layout::SEGMENT_NAMES;
 
 pub(crate) struct UncheckedSegments {
     archive: DataDirectory,
@@ -79,7 +80,7 @@ impl LogReader {
         };
         let mut unchecked_heights =
             super::ArchiveList::read(&self.directory, archive)?.unchecked_heights;
-        for height in self.directory.list_numbers(super::SEGMENT_NAMES)? {
+        for height in self.directory.list_numbers(SEGMENT_NAMES)? {
             unchecked_heights.remove(&height);
         }
         let mut own_heights = self.list_segments();

@@ -7,7 +7,8 @@ use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedP
 
 use super::{Maintenance, RepairError, RepairSource};
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::log::{LogReader, SEGMENT_NAMES};
+use crate::layout::SEGMENT_NAMES;
+use crate::log::LogReader;
 
 struct ArchiveSource {
     archive: LogReader,

@@ -20,11 +20,9 @@ use crate::backup::check_space;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::executor::Executor;
+use crate::layout::REBUILD_PREFIX;
 use crate::reader::Reader;
 use crate::state::{ReadableState, StateSource, load_evidence, write_history_checkpoint};
-
-/// Starts the names of the second execution's checkpoint, id log and id index.
-pub(crate) const REBUILD_PREFIX: &str = "rebuild-";
 
 const STEP_BLOCK_COUNT: Height = 64;
 const SPACE_CHECK_BLOCK_COUNT: Height = 1024;

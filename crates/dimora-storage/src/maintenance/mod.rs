@@ -14,7 +14,6 @@ use std::ops::Range;
 
 use dimora_types::{Committee, Height, Timestamp};
 use history_rebuild::HistoryRebuild;
-pub(crate) use history_rebuild::REBUILD_PREFIX;
 pub use repair::{RepairError, RepairSource};
 pub use scrub::ScrubStep;
 use state_scrub::StateCursor;
@@ -23,20 +22,17 @@ use crate::commit::Sequences;
 use crate::directory::DataDirectory;
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
-use crate::identity::{IDENTITY_NAME, Purpose, write_identity};
-use crate::log::{
-    ArchiveList, LogAppender, LogReader, SEGMENT_NAMES, Segment, SegmentScan, TABLE_NAMES,
-    UncheckedSegments,
+use crate::identity::{Purpose, write_identity};
+use crate::layout::{
+    BACKUP_TIME_NAMES, IDENTITY_NAME, PRUNED_MARKER_NAME, SEGMENT_NAMES, TABLE_NAMES,
 };
-use crate::reader::{BACKUP_TIME_NAMES, Reader};
+use crate::log::{ArchiveList, LogAppender, LogReader, Segment, SegmentScan, UncheckedSegments};
+use crate::reader::Reader;
 use crate::state::reread_evidence;
 
 /// A segment with fewer blocks has filled within seconds. At that rate the log would displace the
 /// id index from the page cache, so its pages are released for reuse.
 const MIN_CACHED_SEGMENT_BLOCK_COUNT: u64 = 1024;
-
-/// Exists from the first pruning until the log starts at block 1 again.
-pub(crate) const PRUNED_MARKER_NAME: &str = "pruned";
 
 /// What happens to sealed segments, oldest first, once more than `local_segment_count` are in
 /// the data directory. One that is smaller than the segment size counts as that fraction.

@@ -15,8 +15,7 @@ use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::ids::{FlushedIds, IdCheckpoint, IdFlush};
 use crate::index::remove_runs;
-
-pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
+use crate::layout::CHECKPOINT_NAME;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checkpoint {

@@ -9,13 +9,9 @@ use dimora_types::{Evidence, View};
 use parking_lot::Mutex;
 
 use super::ReadableState;
-use crate::directory::{DataDirectory, NamePattern};
+use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
-
-pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern {
-    prefix: "evidence",
-    extension: "dat",
-};
+use crate::layout::EVIDENCE_NAMES;
 
 #[derive(Default)]
 pub(crate) struct EvidenceSet {

@@ -9,16 +9,9 @@ use parking_lot::Mutex;
 
 use super::ReadableState;
 use super::history_chunk::AccountTail;
-use crate::directory::NamePattern;
 use crate::error::Result;
 use crate::index::{RunDescriptor, remove_runs};
-
-pub(crate) const HISTORY_NAME: &str = "history";
-
-pub(crate) const HISTORY_RUN_NAMES: NamePattern = NamePattern {
-    prefix: "history",
-    extension: "run",
-};
+use crate::layout::HISTORY_NAME;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HistoryCheckpoint {

@@ -16,7 +16,7 @@ mod stored;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub(crate) use checkpoint::{CHECKPOINT_NAME, Checkpoint, CheckpointJob};
+pub(crate) use checkpoint::{Checkpoint, CheckpointJob};
 use dimora_ledger::{
     ExecuteError, Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource,
 };
@@ -24,10 +24,10 @@ use dimora_types::{
     Block, Evidence, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord, View,
 };
 pub(crate) use entry_resolver::EntryResolver;
-pub(crate) use evidence::{EVIDENCE_NAMES, EvidenceSet, load_evidence, reread_evidence};
+pub(crate) use evidence::{EvidenceSet, load_evidence, reread_evidence};
 pub(crate) use history::History;
 pub(crate) use history_check::import_history;
-pub(crate) use history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, write_history_checkpoint};
+pub(crate) use history_checkpoint::write_history_checkpoint;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
 pub(crate) use history_gaps::{bound_dropped_entries, find_stored_height};
 use history_queue::{HistoryQueue, QueuedEntry};

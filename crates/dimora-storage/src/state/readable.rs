@@ -7,14 +7,13 @@ use std::sync::Arc;
 use dimora_types::{Height, TimeFalls, hash_value};
 use parking_lot::Mutex;
 
-use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
+use super::history_checkpoint::HistoryCheckpoint;
 use super::{EvidenceSet, History};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::ids::PageFile;
 use crate::index::Run;
-use crate::log::SEGMENT_NAMES;
-use crate::maintenance::PRUNED_MARKER_NAME;
+use crate::layout::{HISTORY_NAME, HISTORY_RUN_NAMES, PRUNED_MARKER_NAME, SEGMENT_NAMES};
 use crate::options::StoreOptions;
 
 /// Set in `lost_height` until the log is open, and the loss can be extended to its end.

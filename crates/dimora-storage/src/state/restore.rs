@@ -6,11 +6,12 @@ use std::sync::Arc;
 use dimora_types::ClusterFile;
 use parking_lot::Mutex;
 
-use super::{CHECKPOINT_NAME, Checkpoint, ReadableState, State};
-use crate::directory::{COPY_SUFFIX, DataDirectory};
+use super::{Checkpoint, ReadableState, State};
+use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
-use crate::ids::{IdCheckpoint, PAGE_FILE_NAMES};
-use crate::index::{RUN_NAMES, remove_runs};
+use crate::ids::IdCheckpoint;
+use crate::index::remove_runs;
+use crate::layout::{CHECKPOINT_NAME, COPY_SUFFIX, PAGE_FILE_NAMES, RUN_NAMES};
 use crate::options::StoreOptions;
 
 /// What opening a state needs.

@@ -9,13 +9,14 @@ use borsh::BorshDeserialize;
 use dimora_ledger::Ledger;
 use dimora_types::{ClusterFile, SignedProposal};
 
-use super::history_checkpoint::{HISTORY_NAME, HISTORY_RUN_NAMES, HistoryCheckpoint};
+use super::Checkpoint;
+use super::history_checkpoint::HistoryCheckpoint;
 use super::history_chunk::AccountTail;
-use super::{CHECKPOINT_NAME, Checkpoint};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::ids::{IdCheckpoint, PageFile};
-use crate::index::{RUN_NAMES, Run, RunDescriptor};
+use crate::index::{Run, RunDescriptor};
+use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, RUN_NAMES};
 use crate::log::LogReader;
 
 #[derive(BorshDeserialize)]

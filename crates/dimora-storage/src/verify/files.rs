@@ -8,17 +8,18 @@ use rayon::prelude::*;
 use super::{VerifyError, VerifyOptions};
 use crate::backup::Manifest;
 use crate::commit::{Commit, CommitScanner};
-use crate::directory::{COPY_SUFFIX, DataDirectory};
+use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::headers::{HEADER_NAMES, read_headers};
-use crate::identity::IDENTITY_NAME;
+use crate::headers::read_headers;
 use crate::ids::PageFile;
 use crate::index::Run;
-use crate::journal::JOURNAL_NAME;
+use crate::layout::{
+    CHECKPOINT_NAME, COPY_SUFFIX, EVIDENCE_NAMES, HEADER_NAMES, HISTORY_NAME, IDENTITY_NAME,
+    JOURNAL_NAME, UNCONFIRMED_NAME,
+};
 use crate::log::LogReader;
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
-use crate::state::{CHECKPOINT_NAME, EVIDENCE_NAMES, HISTORY_NAME, StoredHistory, StoredState};
-use crate::unconfirmed::UNCONFIRMED_NAME;
+use crate::state::{StoredHistory, StoredState};
 
 /// The files of a directory at one moment. They stay readable if a running node removes them.
 pub(super) struct OpenFiles {

@@ -11,9 +11,10 @@ use crate::disk::FileDisk;
 use crate::error::IoContext;
 use crate::executed_block::ExecutedBlock;
 use crate::executor::Executor;
+use crate::layout::CHECKPOINT_NAME;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
-use crate::state::{CHECKPOINT_NAME, Checkpoint, StateSource, StoredState};
+use crate::state::{Checkpoint, StateSource, StoredState};
 
 pub(crate) struct Replay {
     pub executor: Executor,
