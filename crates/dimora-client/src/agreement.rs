@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use dimora_dispatch::{NodeFailure, NodeFailures, find_most_common};
 use dimora_types::{Answer, Currency, NodeId, NodeQuery, PublicKey, Refusal, Timestamp};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -13,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::Client;
-use crate::error::{ClientError, NodeFailure, NodeFailures, find_most_common};
+use crate::error::ClientError;
 use crate::node_queries::build_answer_failure;
 
 /// The delay before a node that failed is asked again. It doubles with each attempt.

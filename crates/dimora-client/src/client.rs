@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use dimora_dispatch::{ClientStatistics, Dispatcher};
 use dimora_types::{
     BankId, ClusterFile, Digest, Height, Operation, Outcome, Receipt, ReceiptFile, SecretKey,
     SignedRequest, Submitter, Timestamp, convert_to_ms,
@@ -12,11 +13,9 @@ use tokio::task::AbortHandle;
 
 use crate::config::ClientConfig;
 use crate::context::ClusterContext;
-use crate::dispatch::{Dispatcher, ReceiptCallback};
 use crate::error::ClientError;
 use crate::session::Session;
 use crate::signer::{Identity, Signer};
-use crate::statistics::ClientStatistics;
 
 /// One party's connection to a cluster. Clones share it.
 ///
@@ -27,14 +26,14 @@ pub struct Client(Arc<SessionOwner>);
 
 struct SessionOwner {
     session: Arc<Session>,
-    resend_delay: Duration,
     timer: AbortHandle,
 }
 
 impl Drop for SessionOwner {
     fn drop(&mut self) {
         self.timer.abort();
-        self.session.update(|dispatcher, _| dispatcher.shut_down());
+        self.session
+            .update(|dispatcher, _| dispatcher.handle_shutdown());
     }
 }
 
@@ -110,9 +109,8 @@ impl Client {
         context: Arc<ClusterContext>,
         signer: Arc<dyn Signer>,
         submitter: Option<Submitter>,
-        mut config: ClientConfig,
+        config: ClientConfig,
     ) -> Self {
-        config.clamp_durations();
         let (cluster_id, public_key) = (*context.cluster().cluster_id(), signer.public_key());
         let identity = Identity {
             cluster_id,
@@ -120,14 +118,9 @@ impl Client {
             public_key,
             submitter,
         };
-        let resend_delay = config.resend_delay;
         let session = Arc::new(Session::new(context, identity, config));
         let timer = tokio::spawn(session.clone().run_timer()).abort_handle();
-        Self(Arc::new(SessionOwner {
-            session,
-            resend_delay,
-            timer,
-        }))
+        Self(Arc::new(SessionOwner { session, timer }))
     }
 
     pub(crate) fn session(&self) -> &Arc<Session> {
@@ -139,7 +132,7 @@ impl Client {
     }
 
     pub(crate) fn resend_delay(&self) -> Duration {
-        self.0.resend_delay
+        self.session().resend_delay
     }
 
     /// The cluster file with the updates that the nodes have supplied so far.
@@ -165,7 +158,7 @@ impl Client {
 
     /// Starts to connect to the entry node, so that the first request does not wait for it.
     pub fn connect(&self) {
-        self.session().update(Dispatcher::connect_entry_node);
+        self.session().update(Dispatcher::handle_connect_request);
     }
 
     pub fn sign(&self, operation: &Operation) -> Result<Arc<SignedRequest>, ClientError> {
@@ -181,7 +174,7 @@ impl Client {
         callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
     ) {
         if self.session().context.first_update.initialized() {
-            return self.dispatch_request(request, Box::new(callback));
+            return self.session().submit_request(request, Box::new(callback));
         }
         // The receipt comes first, so that an outage costs one timeout, and the nodes are asked
         // for updates while they run.
@@ -191,11 +184,7 @@ impl Client {
             (Ok(_), None) => callback(Err(ClientError::Closed)),
             (Err(error), _) => callback(Err(error)),
         };
-        self.dispatch_request(request, Box::new(confirm));
-    }
-
-    pub(crate) fn dispatch_request(&self, request: Arc<SignedRequest>, callback: ReceiptCallback) {
-        (self.session()).update(|dispatcher, now| dispatcher.submit(request, callback, now));
+        self.session().submit_request(request, Box::new(confirm));
     }
 
     /// Sends `request` now, and returns the future of its verified receipt. Dropping the future

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dimora_dispatch::DispatchConfig;
 use dimora_transport::{Connector, TcpConnector};
 use dimora_types::{NodeId, Submitter};
 
@@ -43,34 +44,35 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
-    pub(crate) fn clamp_durations(&mut self) {
-        let durations = [
-            Some(&mut self.timeout),
-            self.unavailable_timeout.as_mut(),
-            Some(&mut self.resend_delay),
-            Some(&mut self.connect_timeout),
-            Some(&mut self.idle_timeout),
-            self.probe_interval.as_mut(),
-        ];
-        for duration in durations.into_iter().flatten() {
-            *duration = MAX_DURATION.min(*duration);
+    pub(crate) fn to_dispatch_config(&self) -> DispatchConfig {
+        let clamp = |duration: Duration| duration.min(MAX_DURATION);
+        DispatchConfig {
+            entry_node: self.entry_node,
+            timeout: clamp(self.timeout),
+            unavailable_timeout: self.unavailable_timeout.map(clamp),
+            resend_delay: clamp(self.resend_delay),
+            connect_timeout: clamp(self.connect_timeout),
+            idle_timeout: clamp(self.idle_timeout),
+            probe_interval: self.probe_interval.map(clamp),
+            max_pending_count: self.max_pending_count,
         }
     }
 }
 
 impl Default for ClientConfig {
     fn default() -> Self {
+        let defaults = DispatchConfig::default();
         Self {
             submitter: None,
             region: None,
-            entry_node: None,
-            timeout: Duration::from_secs(10),
-            unavailable_timeout: Some(Duration::from_secs(3)),
-            resend_delay: Duration::from_millis(500),
-            connect_timeout: Duration::from_secs(2),
-            idle_timeout: Duration::from_secs(60),
-            probe_interval: Some(Duration::from_secs(20)),
-            max_pending_count: 1 << 17,
+            entry_node: defaults.entry_node,
+            timeout: defaults.timeout,
+            unavailable_timeout: defaults.unavailable_timeout,
+            resend_delay: defaults.resend_delay,
+            connect_timeout: defaults.connect_timeout,
+            idle_timeout: defaults.idle_timeout,
+            probe_interval: defaults.probe_interval,
+            max_pending_count: defaults.max_pending_count,
             connector: Arc::new(TcpConnector),
         }
     }

@@ -4,30 +4,24 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use dimora_dispatch::{NodeFailure, sanitize_text};
 use dimora_transport::{Connection, FrameReader, FrameWriter, TransportError};
-use dimora_types::{ClientMessage, ClusterFile, NodeId, NodeMessage};
+use dimora_types::{ClientMessage, ClusterFile, NodeMessage};
 use tokio::sync::mpsc;
 
-use crate::error::NodeFailure;
-use crate::session::Session;
-use crate::updates::{adopt_page, connect_to_node};
+use crate::error::ConnectionError;
+use crate::handshake::{adopt_page, connect_to_node};
+use crate::session::{ConnectionId, Session};
 
 /// The size at which queued frames are written, even if more are waiting.
 const MAX_WRITE_BYTES: usize = 64 << 10;
-
-/// Tells a connection from earlier ones to the same node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ConnectionId {
-    pub node: NodeId,
-    pub serial: u64,
-}
 
 pub(crate) async fn run_connection(
     session: Arc<Session>,
     id: ConnectionId,
     messages: mpsc::Receiver<ClientMessage>,
 ) {
-    let Err(failure) = serve_connection(&session, id, messages).await;
+    let Err(ConnectionError(failure)) = serve_connection(&session, id, messages).await;
     tracing::debug!(node = %id.node, %failure, "connection ended");
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_disconnected(id.node, failure, now)
@@ -38,7 +32,7 @@ async fn serve_connection(
     session: &Arc<Session>,
     id: ConnectionId,
     messages: mpsc::Receiver<ClientMessage>,
-) -> Result<Infallible, NodeFailure> {
+) -> Result<Infallible, ConnectionError> {
     // The handshake's state is large and short-lived, so it stays out of the task's allocation.
     let (connection, node_key) = Box::pin(connect_to_node(session, id)).await?;
     // The dispatcher cancels uploads by closing their connection.
@@ -46,7 +40,8 @@ async fn serve_connection(
         reader, mut writer, ..
     } = (connection.discard_unsent_on_close()).map_err(TransportError::from)?;
     let after_sequence = session.context.cluster().chain().last_sequence();
-    (writer.write_message(&ClientMessage::FollowUpdates { after_sequence })).await?;
+    let subscription = ClientMessage::FollowUpdates { after_sequence };
+    writer.write_message(&subscription).await?;
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_connected(id.node, now)
     });
@@ -56,7 +51,7 @@ async fn serve_connection(
         result = read_messages(session, id, reader, &sent_count, after_sequence) => result,
         result = write_messages(writer, messages, &sent_count) => result,
         () = session.context.wait_for_cluster(is_key_replaced) => {
-            Err(NodeFailure::Unreachable("the operators have replaced its key".to_owned()))
+            Err(NodeFailure::Unreachable("the operators have replaced its key".to_owned()).into())
         }
     }
 }
@@ -65,7 +60,7 @@ async fn write_messages(
     mut writer: FrameWriter,
     mut messages: mpsc::Receiver<ClientMessage>,
     sent_count: &AtomicUsize,
-) -> Result<Infallible, NodeFailure> {
+) -> Result<Infallible, ConnectionError> {
     loop {
         writer.queue_message(&messages.recv().await.ok_or(TransportError::Closed)?);
         let mut message_count = 1;
@@ -86,7 +81,7 @@ async fn read_messages(
     mut reader: FrameReader,
     sent_count: &AtomicUsize,
     mut update_sequence: u64,
-) -> Result<Infallible, NodeFailure> {
+) -> Result<Infallible, ConnectionError> {
     let node = id.node;
     let mut answer_count = 0;
     loop {
@@ -99,9 +94,7 @@ async fn read_messages(
         };
         // Otherwise a node could keep the client busy with valid receipts that it never asked for.
         if answer_count > sent_count.load(Ordering::Relaxed) {
-            return Err(NodeFailure::Misbehaving(
-                "more answers than messages".to_owned(),
-            ));
+            return Err(NodeFailure::Misbehaving("more answers than messages".to_owned()).into());
         }
         match message {
             NodeMessage::Receipts {
@@ -139,17 +132,8 @@ async fn read_messages(
             }
             NodeMessage::ProtocolError { cause } => {
                 let cause = format!("it closed the connection: {}", sanitize_text(&cause));
-                return Err(NodeFailure::Unreachable(cause));
+                return Err(NodeFailure::Unreachable(cause).into());
             }
         }
     }
-}
-
-/// Makes text from a node safe to log and to print on a terminal.
-pub(crate) fn sanitize_text(text: &str) -> String {
-    const MAX_CHARACTER_COUNT: usize = 200;
-    text.chars()
-        .filter(|character| !character.is_control())
-        .take(MAX_CHARACTER_COUNT)
-        .collect()
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+use dimora_dispatch::NodeFailure;
 use dimora_types::{
     BlockCertificate, ClusterFile, ClusterFileError, ClusterUpdate, Height, NodeId, OutcomeProof,
     PublicKey, Receipt, ReceiptError, hash_value,
@@ -13,7 +14,6 @@ use dimora_types::{
 use tokio::sync::{OnceCell, watch};
 
 use crate::config::ClientConfig;
-use crate::error::NodeFailure;
 
 /// The number of recent blocks whose certificates are remembered.
 const CACHED_BLOCK_COUNT: usize = 1024;

@@ -4,17 +4,13 @@
 //! failed: send it again under the same id, and the ledger answers with its one outcome.
 //! [`ClientError::kind`] tells whether that needs a correction first.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use dimora_dispatch::{DispatchError, NodeFailure, NodeFailures};
 use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::TransportError;
-use dimora_types::{
-    BankId, Currency, NodeId, PublicKey, Refusal, RequestError, RequestFailure, Timestamp,
-};
-
-use crate::connection::sanitize_text;
+use dimora_types::{BankId, Currency, PublicKey, Refusal, RequestError, RequestFailure, Timestamp};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ClientError {
@@ -178,87 +174,40 @@ impl ClientError {
     }
 }
 
-/// Why one node did not serve the client.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum NodeFailure {
-    #[error("{0}")]
-    Unreachable(String),
-    #[error("{}", sanitize_text(&.0.to_string()))]
-    Refused(Refusal),
-    #[error("{0}")]
-    Incompatible(String),
-    /// The node sent something that no correct node sends.
-    #[error("it sent invalid data: {0}")]
-    Misbehaving(String),
+impl From<DispatchError> for ClientError {
+    fn from(error: DispatchError) -> Self {
+        match error {
+            DispatchError::Timeout { timeout, failures } => Self::Timeout { timeout, failures },
+            DispatchError::NoQuorum { failures } => Self::NoQuorum { failures },
+            DispatchError::Incompatible { failures } => Self::Incompatible { failures },
+            DispatchError::Refused(refusal) => Self::Refused(refusal),
+            DispatchError::TooManyPending { limit } => Self::TooManyPending { limit },
+            DispatchError::Closed => Self::Closed,
+        }
+    }
 }
 
-impl From<TransportError> for NodeFailure {
+/// Why a connection or an attempt to open it has ended.
+#[derive(Debug)]
+pub(crate) struct ConnectionError(pub NodeFailure);
+
+impl From<NodeFailure> for ConnectionError {
+    fn from(failure: NodeFailure) -> Self {
+        Self(failure)
+    }
+}
+
+impl From<TransportError> for ConnectionError {
     fn from(error: TransportError) -> Self {
-        match error {
+        Self(match error {
             TransportError::Malformed(_) | TransportError::FrameTooLarge { .. } => {
-                Self::Misbehaving(error.to_string())
+                NodeFailure::Misbehaving(error.to_string())
             }
             TransportError::KeyMismatch { .. }
             | TransportError::Refused(WrongCluster { .. } | UnsupportedVersion { .. }) => {
-                Self::Incompatible(error.to_string())
+                NodeFailure::Incompatible(error.to_string())
             }
-            _ => Self::Unreachable(error.to_string()),
-        }
+            _ => NodeFailure::Unreachable(error.to_string()),
+        })
     }
-}
-
-/// The last failure of each node that has one. Its text groups the nodes by cause.
-#[derive(Clone, Debug, Default)]
-pub struct NodeFailures(pub Vec<(NodeId, NodeFailure)>);
-
-impl NodeFailures {
-    /// Returns the error for a cluster in which at least `weak_quorum` nodes have failed.
-    pub(crate) fn into_outage_error(self, weak_quorum: usize) -> ClientError {
-        let failures = self.0.iter().map(|(_, failure)| failure);
-        if failures
-            .filter(|it| matches!(it, NodeFailure::Incompatible(_)))
-            .count()
-            >= weak_quorum
-        {
-            ClientError::Incompatible { failures: self }
-        } else {
-            ClientError::NoQuorum { failures: self }
-        }
-    }
-
-    fn is_overload(&self) -> bool {
-        let overloaded = NodeFailure::Refused(Refusal::Overloaded);
-        2 * self
-            .0
-            .iter()
-            .filter(|(_, failure)| *failure == overloaded)
-            .count()
-            > self.0.len()
-    }
-}
-
-impl fmt::Display for NodeFailures {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (index, (_, failure)) in self.0.iter().enumerate() {
-            if self.0[..index]
-                .iter()
-                .all(|(_, earlier)| earlier != failure)
-            {
-                let group = self.0.iter().filter(|(_, other)| other == failure);
-                let nodes: Vec<_> = group.map(|(node, _)| node.to_string()).collect();
-                let noun = if nodes.len() == 1 { "node" } else { "nodes" };
-                write!(formatter, "; {noun} {}: {failure}", nodes.join(", "))?;
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Returns the most common of `refusals`. Its text is safe to print.
-pub(crate) fn find_most_common(refusals: &[Refusal]) -> Option<Refusal> {
-    let count = |refusal: &&Refusal| refusals.iter().filter(|other| other == refusal).count();
-    Some(match refusals.iter().max_by_key(count)? {
-        Refusal::Malformed(cause) => Refusal::Malformed(sanitize_text(cause)),
-        refusal => refusal.clone(),
-    })
 }

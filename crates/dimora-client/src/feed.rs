@@ -90,10 +90,6 @@ pub enum FeedEvent {
     Cursor(Cursor),
 }
 
-/// Held during [`HINT_SPACING`] before each poll. The feeds of a client get it in turn.
-#[derive(Default)]
-pub(crate) struct HintTurn(tokio::sync::Mutex<()>);
-
 /// The credits of one bank, in ledger order within each currency.
 ///
 /// ```no_run
@@ -235,7 +231,7 @@ impl FeedState {
                     first_sequence,
                     entry_count: 1,
                 };
-                let turn = self.client.session().hint_turn.0.lock().await;
+                let turn = self.client.session().hint_lock.lock().await;
                 sleep(HINT_SPACING).await;
                 drop(turn);
                 if self.client.query_history(node, range).await.is_ok() {

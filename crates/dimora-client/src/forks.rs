@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dimora_dispatch::{NodeFailure, NodeFailures};
 use dimora_transport::{Endpoint, TransportError, UpdateSource};
 use dimora_types::{ClusterFile, ClusterUpdate, NodeId};
 use futures::StreamExt;
@@ -16,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::context::ClusterContext;
-use crate::error::{ClientError, NodeFailure, NodeFailures};
+use crate::error::ClientError;
 use crate::session::Session;
 
 /// The lower limits on a round trip of a handshake, and on a node's whole list. A timeout skips the

@@ -4,47 +4,18 @@
 //! any speed. So the size of a query follows the time that the earlier ones took.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use dimora_types::{AccountEntry, Answer, Currency, HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeQuery};
+use dimora_types::{AccountEntry, Answer, Currency, HistoryRange, NodeQuery};
 use tokio::time::Instant;
 
 use crate::agreement::PruningQuorum;
 use crate::client::Client;
 use crate::error::ClientError;
-
-const MIN_QUERY_ENTRY_COUNT: u64 = 4;
-const INITIAL_QUERY_ENTRY_COUNT: u64 = 64;
+use crate::query_size::MIN_QUERY_ENTRY_COUNT;
 
 /// The fractions of the timeout below which the size doubles, and above which it is halved.
 const GROWTH_TIMEOUT_DIVISOR: u32 = 10;
 const SHRINK_TIMEOUT_DIVISOR: u32 = 4;
-
-/// The number of entries that one client asks for in one query.
-pub(crate) struct QuerySize(AtomicU64);
-
-impl Default for QuerySize {
-    fn default() -> Self {
-        Self(INITIAL_QUERY_ENTRY_COUNT.into())
-    }
-}
-
-impl QuerySize {
-    fn get_entry_count(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    fn raise_to(&self, entry_count: u64) {
-        (self.0).fetch_max(
-            entry_count.min(MAX_PAGE_ENTRY_COUNT as u64),
-            Ordering::Relaxed,
-        );
-    }
-
-    fn lower_to(&self, entry_count: u64) {
-        (self.0).fetch_min(entry_count.max(MIN_QUERY_ENTRY_COUNT), Ordering::Relaxed);
-    }
-}
 
 impl Client {
     /// Returns exactly the entries with the indexes `range`. Entry 1 has index 0.

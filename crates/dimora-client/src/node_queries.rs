@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use dimora_dispatch::NodeFailure;
 use dimora_types::{
     AccountEntry, Answer, Attestation, Evidence, HistoryRange, NodeId, NodeQuery, ReplicaStatus,
     Signed, View,
@@ -9,7 +10,6 @@ use dimora_types::{
 use tokio::sync::oneshot;
 
 use crate::client::Client;
-use crate::error::NodeFailure;
 
 impl Client {
     /// Returns what `node` says about itself and the cluster. Nothing proves it.
@@ -105,8 +105,7 @@ impl Client {
     ) -> Result<Answer, NodeFailure> {
         let (sender, receiver) = oneshot::channel();
         let callback = Box::new(move |result| drop(sender.send(result)));
-        self.session()
-            .update(|dispatcher, now| dispatcher.query(node, query, callback, now));
+        self.session().send_query(node, query, callback);
         receiver
             .await
             .map_err(|_| NodeFailure::Unreachable("the client is closed".to_owned()))?

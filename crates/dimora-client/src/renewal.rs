@@ -1,5 +1,6 @@
 //! Has the nodes sign an old block's header again, with their current keys.
 
+use dimora_dispatch::{NodeFailure, NodeFailures};
 use dimora_types::{
     Answer, BlockCertificate, BlockHeader, Committee, Height, NodeId, NodeQuery, Refusal,
     ReplySignature,
@@ -9,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::Client;
-use crate::error::{ClientError, NodeFailure, NodeFailures};
+use crate::error::ClientError;
 use crate::node_queries::build_answer_failure;
 
 impl Client {
@@ -67,7 +68,7 @@ impl Client {
         let weak_quorum = self.cluster().committee().weak_quorum();
         certificate.ok_or_else(|| match pruned_count >= weak_quorum {
             true => ClientError::Refused(Refusal::Pruned),
-            false => failures.into_outage_error(weak_quorum),
+            false => failures.into_outage_error(weak_quorum).into(),
         })
     }
 

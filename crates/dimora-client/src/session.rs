@@ -6,21 +6,25 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use dimora_dispatch::{CallId, DispatchError, Dispatcher, Effect, MAX_QUERY_COUNT, NodeFailure};
 use dimora_transport::Dialer;
-use dimora_types::{ClientMessage, NodeId, Query};
+use dimora_types::{Answer, ClientMessage, NodeId, NodeQuery, Query, Receipt, SignedRequest};
+use slab::Slab;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
+use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::config::ClientConfig;
-use crate::connection::{ConnectionId, run_connection};
+use crate::connection::run_connection;
 use crate::context::ClusterContext;
-use crate::dispatch::{Dispatcher, Effect, MAX_QUERY_COUNT};
-use crate::error::NodeFailure;
-use crate::feed::HintTurn;
-use crate::history::QuerySize;
+use crate::error::ClientError;
+use crate::query_size::QuerySize;
 use crate::signer::Identity;
+
+pub(crate) type ReceiptCallback = Box<dyn FnOnce(Result<Receipt, ClientError>) + Send>;
+pub(crate) type AnswerCallback = Box<dyn FnOnce(Result<Answer, NodeFailure>) + Send>;
 
 pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
@@ -28,8 +32,10 @@ pub(crate) struct Session {
     pub dialer: Dialer,
     pub timeout: Duration,
     pub connect_timeout: Duration,
+    pub resend_delay: Duration,
     pub query_size: QuerySize,
-    pub hint_turn: HintTurn,
+    /// The feeds of this client take turns to hold it before each poll, which limits their rate.
+    pub hint_lock: tokio::sync::Mutex<()>,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
     queue_capacity: usize,
@@ -41,11 +47,29 @@ pub(crate) struct Session {
 
 struct State {
     dispatcher: Dispatcher,
+    /// By [`CallId`], like `answer_callbacks`.
+    receipt_callbacks: Slab<ReceiptCallback>,
+    answer_callbacks: Slab<AnswerCallback>,
     /// By node index.
     connections: Vec<Option<ConnectionHandle>>,
     next_serial: u64,
     /// When the timer task wakes by itself.
     timer_deadline: Option<Duration>,
+}
+
+/// The part of an effect that runs after the lock is released, since it can call the session.
+enum DeferredAction {
+    Complete(ReceiptCallback, Result<Receipt, DispatchError>),
+    Answer(AnswerCallback, Result<Answer, NodeFailure>),
+    SignProbe,
+    Disconnect(ConnectionId),
+}
+
+/// Tells a connection from earlier ones to the same node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ConnectionId {
+    pub node: NodeId,
+    pub serial: u64,
 }
 
 struct ConnectionHandle {
@@ -66,6 +90,7 @@ impl Session {
         let committee = cluster.committee();
         let ranking = context.rank_nodes(&config, &identity.public_key);
         let connector = config.connector.clone();
+        let config = config.to_dispatch_config();
         Self {
             dialer: Dialer::new(
                 *committee.cluster_id(),
@@ -74,14 +99,17 @@ impl Session {
             ),
             timeout: config.timeout,
             connect_timeout: config.connect_timeout,
+            resend_delay: config.resend_delay,
             query_size: QuerySize::default(),
-            hint_turn: HintTurn::default(),
+            hint_lock: tokio::sync::Mutex::default(),
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),
             runtime: Handle::current(),
             started_at: Instant::now(),
             timer_wakeup: Notify::new(),
             state: Mutex::new(State {
                 dispatcher: Dispatcher::new(committee, ranking, config, rand::random()),
+                receipt_callbacks: Slab::new(),
+                answer_callbacks: Slab::new(),
                 connections: committee.nodes().map(|_| None).collect(),
                 next_serial: 0,
                 timer_deadline: None,
@@ -118,18 +146,38 @@ impl Session {
         }
     }
 
+    /// `callback` gets the verified receipt or an error, exactly once.
+    pub fn submit_request(
+        self: &Arc<Self>,
+        request: Arc<SignedRequest>,
+        callback: ReceiptCallback,
+    ) {
+        let mut state = self.lock();
+        let call = CallId(state.receipt_callbacks.insert(callback));
+        self.apply_input(state, |dispatcher, now| {
+            dispatcher.handle_submit(call, request, now)
+        });
+    }
+
+    pub fn send_query(self: &Arc<Self>, node: NodeId, query: NodeQuery, callback: AnswerCallback) {
+        let mut state = self.lock();
+        let call = CallId(state.answer_callbacks.insert(callback));
+        self.apply_input(state, |dispatcher, now| {
+            dispatcher.handle_query(call, node, query, now)
+        });
+    }
+
     fn apply_input(
         self: &Arc<Self>,
         mut state: MutexGuard<'_, State>,
         input: impl FnOnce(&mut Dispatcher, Duration),
     ) {
-        let now = self.started_at.elapsed();
-        input(&mut state.dispatcher, now);
-        let mut effects = state.dispatcher.take_effects();
-        let mut overflowed = Vec::new();
-        effects
-            .retain_mut(|effect| !self.apply_network_effect(&mut state, effect, &mut overflowed));
-        if let Some(deadline) = state.dispatcher.get_deadline()
+        input(&mut state.dispatcher, self.started_at.elapsed());
+        let mut actions = Vec::new();
+        while let Some(effect) = state.dispatcher.poll_effect() {
+            actions.extend(self.apply_effect(&mut state, effect));
+        }
+        if let Some(deadline) = state.dispatcher.poll_deadline()
             && state
                 .timer_deadline
                 .is_none_or(|scheduled| deadline < scheduled)
@@ -139,43 +187,43 @@ impl Session {
         }
         drop(state);
 
-        for effect in effects {
-            match effect {
-                Effect::Complete(callback, result) => callback(result),
-                Effect::Answer(callback, result) => callback(result),
-                Effect::SignProbe => self.sign_probe(),
-                Effect::Connect(_) | Effect::Send(..) | Effect::Close(_) => {}
+        for action in actions {
+            match action {
+                DeferredAction::Complete(callback, result) => callback(result.map_err(Into::into)),
+                DeferredAction::Answer(callback, result) => callback(result),
+                DeferredAction::SignProbe => self.sign_probe(),
+                DeferredAction::Disconnect(id) => self.disconnect_overflowed(id),
             }
-        }
-        for id in overflowed {
-            self.disconnect_overflowed(id);
         }
     }
 
-    /// Returns false for an effect that must wait until the lock is released.
-    fn apply_network_effect(
-        self: &Arc<Self>,
-        state: &mut State,
-        effect: &mut Effect,
-        overflowed: &mut Vec<ConnectionId>,
-    ) -> bool {
+    fn apply_effect(self: &Arc<Self>, state: &mut State, effect: Effect) -> Option<DeferredAction> {
         match effect {
-            Effect::Connect(node) => self.spawn_connection(state, *node),
-            Effect::Close(node) => state.connections[node.index()] = None,
-            Effect::Send(node, message) => {
-                let message = std::mem::replace(message, ClientMessage::Ping);
-                if let Some(handle) = &state.connections[node.index()]
-                    && let Err(mpsc::error::TrySendError::Full(_)) = handle.sender.try_send(message)
-                {
-                    overflowed.push(ConnectionId {
-                        node: *node,
-                        serial: handle.serial,
-                    });
-                }
+            Effect::Connect(node) => {
+                self.spawn_connection(state, node);
+                None
             }
-            Effect::Complete(..) | Effect::Answer(..) | Effect::SignProbe => return false,
+            Effect::Close(node) => {
+                state.connections[node.index()] = None;
+                None
+            }
+            Effect::Send(node, message) => {
+                let ConnectionHandle {
+                    serial, ref sender, ..
+                } = *state.connections[node.index()].as_ref()?;
+                let is_full = matches!(sender.try_send(message), Err(TrySendError::Full(_)));
+                is_full.then_some(DeferredAction::Disconnect(ConnectionId { node, serial }))
+            }
+            Effect::Complete(call, result) => Some(DeferredAction::Complete(
+                state.receipt_callbacks.remove(call.0),
+                result,
+            )),
+            Effect::Answer(call, result) => Some(DeferredAction::Answer(
+                state.answer_callbacks.remove(call.0),
+                result,
+            )),
+            Effect::SignProbe => Some(DeferredAction::SignProbe),
         }
-        true
     }
 
     fn spawn_connection(self: &Arc<Self>, state: &mut State, node: NodeId) {
@@ -205,7 +253,9 @@ impl Session {
 
     fn sign_probe(self: &Arc<Self>) {
         match self.identity.sign_query(Query::Accounts) {
-            Ok(request) => self.update(|dispatcher, now| dispatcher.submit_probe(request, now)),
+            Ok(request) => {
+                self.update(|dispatcher, now| dispatcher.handle_signed_probe(request, now))
+            }
             Err(error) => tracing::debug!(%error, "cannot sign a latency probe"),
         }
     }
@@ -215,7 +265,7 @@ impl Session {
         loop {
             let deadline = {
                 let mut state = self.lock();
-                state.timer_deadline = state.dispatcher.get_deadline();
+                state.timer_deadline = state.dispatcher.poll_deadline();
                 state.timer_deadline
             };
             let wakeup = self.timer_wakeup.notified();

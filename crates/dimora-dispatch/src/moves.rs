@@ -7,21 +7,15 @@ use std::time::Duration;
 
 use dimora_types::NodeId;
 
-use super::resend::RESEND_WINDOW;
-use super::{Dispatcher, Holder, PendingRequest};
+use crate::dispatcher::Dispatcher;
+use crate::monitor::OrderCheck;
+use crate::pending::{Holder, PendingRequest};
+use crate::resend::RESEND_WINDOW;
 
 /// A request that this many nodes have held goes to enough others to have reached f+1. Hostile
 /// nodes could otherwise take turns: each orders one sample, gets the requests and holds them.
 const MAX_MOVE_COUNT: usize = 2;
 const MAX_ORDER_CHECK_COUNT: usize = 4 * RESEND_WINDOW;
-
-/// The sample `sequence` has been answered, so the requests that its first holder got before it are
-/// due by `deadline`. A lane keeps the order of arrival.
-pub(super) struct OrderCheck {
-    sequence: u64,
-    holder: Holder,
-    deadline: Duration,
-}
 
 impl Dispatcher {
     /// Returns the requests that leave `node` if it is late. A slow uplink makes any node late, and
@@ -40,7 +34,7 @@ impl Dispatcher {
         movable.map(|(sequence, _)| *sequence).collect()
     }
 
-    pub(super) fn release_movable_requests(&mut self, node: NodeId, now: Duration) {
+    pub(crate) fn release_movable_requests(&mut self, node: NodeId, now: Duration) {
         if self.router.health(node).outstanding_count > 0 {
             for sequence in self.list_movable_requests(node, now) {
                 self.remove_holder(sequence, node, now);
@@ -49,13 +43,14 @@ impl Dispatcher {
     }
 
     /// Moves the requests that only `node` holds. The cluster must have answered promptly just now.
-    pub(super) fn move_requests(&mut self, node: NodeId, now: Duration) {
+    pub(crate) fn move_requests(&mut self, node: NodeId, now: Duration) {
         let mut repeatedly_held = Vec::new();
         for sequence in self.list_movable_requests(node, now) {
             if let Some(pending) = self.pending.get_mut(&sequence)
                 && pending.holders.len() == 1
             {
-                // As a sample it would take a slot, and show nothing about its next holder.
+                // Its resend delay restarts. Otherwise it would be overdue at once, and occupy the
+                // resend window before its next holder has had time to order it.
                 pending.held_since = now;
                 pending.move_count += 1;
                 if pending.move_count == MAX_MOVE_COUNT {
@@ -72,7 +67,7 @@ impl Dispatcher {
 
     /// New requests went to another node of the region when `sample` became overdue. They move
     /// too if that node got the sample no later than `carrier`, which is farther away.
-    pub(super) fn release_rotated_requests(
+    pub(crate) fn release_rotated_requests(
         &mut self,
         sample: &PendingRequest,
         carrier: Holder,
@@ -91,7 +86,7 @@ impl Dispatcher {
 
     /// Schedules a check if `sample` was answered promptly after its resend. This finds an entry
     /// node that learns the samples from a colluder and orders only those.
-    pub(super) fn schedule_order_check(
+    pub(crate) fn schedule_order_check(
         &mut self,
         sequence: u64,
         sample: &PendingRequest,
@@ -109,7 +104,7 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn run_order_checks(&mut self, now: Duration) {
+    pub(crate) fn run_order_checks(&mut self, now: Duration) {
         while let Some(index) = self.order_checks.iter().position(|it| now >= it.deadline) {
             let check = self.order_checks.swap_remove(index);
             let Holder { node, sent_at } = check.holder;
@@ -126,7 +121,7 @@ impl Dispatcher {
     }
 
     /// Returns true if a receipt now, for a request sent at `sent_at`, shows a cluster without queues.
-    pub(super) fn is_prompt(&self, sent_at: Duration, now: Duration) -> bool {
+    pub(crate) fn is_prompt(&self, sent_at: Duration, now: Duration) -> bool {
         now <= sent_at + self.config.resend_delay
     }
 }

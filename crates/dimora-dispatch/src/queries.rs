@@ -4,21 +4,17 @@ use std::time::Duration;
 
 use dimora_types::{Answer, ClientMessage, NodeId, NodeQuery, Refusal};
 
-use super::health::ConnectionState;
-use super::{AnswerCallback, Dispatcher, Effect};
+use crate::dispatcher::Dispatcher;
+use crate::effect::{CallId, Effect};
 use crate::error::NodeFailure;
+use crate::health::ConnectionState;
+use crate::pending::PendingQuery;
 
 /// The limit on unanswered queries. Further ones fail at once.
-pub(crate) const MAX_QUERY_COUNT: usize = 4096;
+pub const MAX_QUERY_COUNT: usize = 4096;
 
 /// For this long after a late answer, a node is asked for history only when the others do not suffice.
 const SLOW_QUERY_DEMOTION: Duration = Duration::from_secs(600);
-
-pub(super) struct PendingQuery {
-    pub node: NodeId,
-    sent_at: Duration,
-    callback: AnswerCallback,
-}
 
 impl Dispatcher {
     /// Returns every node, with those first that answer queries in time, then those that are
@@ -55,16 +51,11 @@ impl Dispatcher {
         self.router.release(query.node);
         self.router
             .effects
-            .push(Effect::Answer(query.callback, result));
+            .push_back(Effect::Answer(query.call, result));
     }
 
-    pub fn query(
-        &mut self,
-        node: NodeId,
-        query: NodeQuery,
-        callback: AnswerCallback,
-        now: Duration,
-    ) {
+    /// Starts a query, which ends with one [`Effect::Answer`] for `call`, or with the shutdown.
+    pub fn handle_query(&mut self, call: CallId, node: NodeId, query: NodeQuery, now: Duration) {
         let health = self.router.health(node);
         let is_backing_off = health.connection == ConnectionState::Closed && health.is_blocked(now);
         let failure = match health.get_failure(now) {
@@ -77,7 +68,7 @@ impl Dispatcher {
                     PendingQuery {
                         node,
                         sent_at: now,
-                        callback,
+                        call,
                     },
                 );
                 return self
@@ -87,7 +78,7 @@ impl Dispatcher {
         };
         self.router
             .effects
-            .push(Effect::Answer(callback, Err(failure)));
+            .push_back(Effect::Answer(call, Err(failure)));
     }
 
     pub fn handle_answer(
@@ -108,7 +99,7 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn expire_queries(&mut self, now: Duration) {
+    pub(crate) fn expire_queries(&mut self, now: Duration) {
         let timeout = self.config.timeout;
         if !self.queries.is_empty() {
             let failure = NodeFailure::Unreachable(format!("no answer within {timeout:?}"));
@@ -120,7 +111,7 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn fail_queries(
+    pub(crate) fn fail_queries(
         &mut self,
         is_selected: impl Fn(&PendingQuery) -> bool,
         failure: &NodeFailure,

@@ -6,24 +6,18 @@ use std::time::Duration;
 use dimora_types::{ClientMessage, Digest, NodeId, SignedRequest};
 use rand::RngExt;
 
-use super::health::ConnectionState;
-use super::{Dispatcher, Effect};
+use crate::dispatcher::Dispatcher;
+use crate::effect::Effect;
+use crate::health::ConnectionState;
+use crate::monitor::Probe;
 
 /// A probe must beat the median latency by this time, and by a fifth more unless the bank returns to
 /// a node that it ranked higher at first.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
 const MIN_SAMPLE_COUNT: usize = 3;
 
-pub(super) struct Probe {
-    node: NodeId,
-    /// When the probe started, and later when it was sent.
-    started_at: Duration,
-    request: Option<Arc<SignedRequest>>,
-    is_sent: bool,
-}
-
 impl Dispatcher {
-    pub(super) fn advance_probe(&mut self, now: Duration) {
+    pub(crate) fn advance_probe(&mut self, now: Duration) {
         match &self.monitor.probe {
             Some(probe) if now.saturating_sub(probe.started_at) >= self.config.timeout => {
                 self.cancel_probe(probe.node);
@@ -34,7 +28,7 @@ impl Dispatcher {
     }
 
     /// Judges the probe if `digest` from `node` is its receipt.
-    pub(super) fn finish_probe(&mut self, node: NodeId, digest: Digest, now: Duration) {
+    pub(crate) fn finish_probe(&mut self, node: NodeId, digest: Digest, now: Duration) {
         let is_answered = |probe: &mut Probe| {
             let probe_digest = probe.request.as_ref().map(|request| request.digest());
             probe.is_sent && probe.node == node && probe_digest == Some(digest)
@@ -90,11 +84,12 @@ impl Dispatcher {
                 is_sent: false,
             });
             self.router.connect(node, now);
-            self.router.effects.push(Effect::SignProbe);
+            self.router.effects.push_back(Effect::SignProbe);
         }
     }
 
-    pub fn submit_probe(&mut self, request: Arc<SignedRequest>, now: Duration) {
+    /// Takes the read that [`Effect::SignProbe`] has asked for.
+    pub fn handle_signed_probe(&mut self, request: Arc<SignedRequest>, now: Duration) {
         if let Some(probe) = &mut self.monitor.probe {
             probe.request.get_or_insert(request);
             self.send_probe(now);
@@ -102,7 +97,7 @@ impl Dispatcher {
     }
 
     /// Sends the probe once it is signed and its connection is open, so that it times neither.
-    pub(super) fn send_probe(&mut self, now: Duration) {
+    pub(crate) fn send_probe(&mut self, now: Duration) {
         if let Some(probe) = self.monitor.probe.as_mut().filter(|probe| !probe.is_sent)
             && let Some(request) = probe.request.clone()
             && self.router.health(probe.node).connection == ConnectionState::Open
@@ -119,7 +114,7 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn cancel_probe(&mut self, node: NodeId) {
+    pub(crate) fn cancel_probe(&mut self, node: NodeId) {
         if self
             .monitor
             .probe

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use dimora_types::{Digest, NodeId, Receipt, Refusal};
 
-use super::Dispatcher;
-use super::health::ConnectionState;
-use crate::error::{ClientError, NodeFailure, find_most_common};
+use crate::dispatcher::Dispatcher;
+use crate::error::{DispatchError, NodeFailure, find_most_common};
+use crate::health::ConnectionState;
 
 impl Dispatcher {
     pub fn handle_connected(&mut self, node: NodeId, now: Duration) {
@@ -52,7 +52,7 @@ impl Dispatcher {
     }
 
     /// The node's queries fail with `failure`, and its requests need another holder.
-    pub(super) fn close_connection(&mut self, node: NodeId, failure: &NodeFailure, now: Duration) {
+    pub(crate) fn close_connection(&mut self, node: NodeId, failure: &NodeFailure, now: Duration) {
         self.router.close(node);
         self.fail_queries(|query| query.node == node, failure, now);
         self.cancel_probe(node);
@@ -108,7 +108,7 @@ impl Dispatcher {
             if pending.refusers.count() >= self.router.weak_quorum
                 && let Some(refusal) = find_most_common(&pending.refusals)
             {
-                self.fail_request(sequence, ClientError::Refused(refusal));
+                self.fail_request(sequence, DispatchError::Refused(refusal));
             }
         }
         self.send_parked(now);

@@ -11,10 +11,10 @@ use std::time::Duration;
 use dimora_types::{NodeId, Refusal};
 
 use self::model::{LATENCY, Mode, Model};
-use super::Dispatcher;
-use super::resend::RESEND_WINDOW;
-use crate::config::ClientConfig;
-use crate::error::{ClientError, NodeFailure};
+use crate::config::DispatchConfig;
+use crate::dispatcher::Dispatcher;
+use crate::error::{DispatchError, NodeFailure};
+use crate::resend::RESEND_WINDOW;
 
 const NO_QUORUM: Refusal = Refusal::NoQuorum {
     voting_node_count: 8,
@@ -22,7 +22,7 @@ const NO_QUORUM: Refusal = Refusal::NoQuorum {
 };
 
 /// Returns a model whose client is connected to node 0, with all counters at zero.
-fn create_model(config: ClientConfig) -> Model {
+fn create_model(config: DispatchConfig) -> Model {
     let mut model = Model::new(config);
     model.run(1000, 1);
     model.results.clear();
@@ -31,15 +31,15 @@ fn create_model(config: ClientConfig) -> Model {
 }
 
 fn create_default_model() -> Model {
-    create_model(ClientConfig::default())
+    create_model(DispatchConfig::default())
 }
 
 fn create_persistent_model() -> Model {
     let timeout = Duration::from_secs(60);
-    create_model(ClientConfig {
+    create_model(DispatchConfig {
         timeout,
         unavailable_timeout: None,
-        ..ClientConfig::default()
+        ..DispatchConfig::default()
     })
 }
 
@@ -63,7 +63,7 @@ fn idle_client_closes_its_connections_and_stops_its_timer() {
     let mut model = create_default_model();
     model.run(61_000, 0);
     assert_eq!(
-        (model.count_connections(), model.dispatcher.get_deadline()),
+        (model.count_connections(), model.dispatcher.poll_deadline()),
         (0, None)
     );
 }
@@ -126,9 +126,9 @@ fn faulty_entry_nodes_delay_a_bank_at_most_1500_ms_and_are_left() {
 #[test]
 fn new_requests_avoid_an_overdue_entry_node_unless_it_is_configured() {
     let count_late_requests = |entry_node| {
-        let config = ClientConfig {
+        let config = DispatchConfig {
             entry_node,
-            ..ClientConfig::default()
+            ..DispatchConfig::default()
         };
         let mut model = create_model(config);
         model.run(3000, 9);
@@ -151,9 +151,9 @@ fn new_requests_avoid_an_overdue_entry_node_unless_it_is_configured() {
 #[test]
 fn entry_node_that_orders_only_the_samples_is_left() {
     for (entry_node, limit_ms) in [(None, 1500), (Some(NodeId(0)), 2500)] {
-        let mut model = create_model(ClientConfig {
+        let mut model = create_model(DispatchConfig {
             entry_node,
-            ..ClientConfig::default()
+            ..DispatchConfig::default()
         });
         model.run(3000, 9);
         model.dispatcher.router.promote(NodeId(4));
@@ -235,14 +235,10 @@ fn overload_of_every_node_makes_the_client_back_off() {
     assert!(model.submit_count < 100, "{}", model.submit_count);
     assert!(model.count_connections() <= 6);
     model.run(11_000, 0);
-    let errors = model
-        .results
-        .iter()
-        .map(|(_, result)| result.as_ref().unwrap_err().reason());
-    assert_eq!(
-        errors.filter(|reason| *reason == "overloaded").count(),
-        9000
-    );
+    let overloads = model.results.iter().filter(|(_, result)| {
+        matches!(result, Err(DispatchError::Timeout { failures, .. }) if failures.is_overload())
+    });
+    assert_eq!((overloads.count(), model.results.len()), (9000, 9000));
 }
 
 #[test]
@@ -317,8 +313,8 @@ fn refusal_is_final_only_from_f_plus_1_nodes() {
         );
         if let Err(error) = &model.results[0].1 {
             assert!(
-                matches!(error, ClientError::Refused(Refusal::InvalidSignature)),
-                "{error}"
+                matches!(error, DispatchError::Refused(Refusal::InvalidSignature)),
+                "{error:?}"
             );
         }
     }
@@ -331,7 +327,7 @@ fn unanswered_request_times_out() {
     model.run(10_100, 1);
     assert!(matches!(
         model.results[..],
-        [(_, Err(ClientError::Timeout { .. }))]
+        [(_, Err(DispatchError::Timeout { .. }))]
     ));
 }
 
@@ -347,14 +343,14 @@ fn repeated_submission_is_sent_once_and_answered_twice() {
 
 #[test]
 fn requests_over_the_limit_fail_at_once() {
-    let mut model = create_model(ClientConfig {
+    let mut model = create_model(DispatchConfig {
         max_pending_count: 2,
-        ..ClientConfig::default()
+        ..DispatchConfig::default()
     });
     model.run(10, 3);
     assert!(matches!(
         model.results[..],
-        [(_, Err(ClientError::TooManyPending { limit: 2 }))]
+        [(_, Err(DispatchError::TooManyPending { limit: 2 }))]
     ));
 }
 

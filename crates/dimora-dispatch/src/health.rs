@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use dimora_types::Refusal;
 
-use super::uploads::Pings;
 use crate::error::NodeFailure;
+use crate::pings::Pings;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_millis(1500);
@@ -43,7 +43,7 @@ pub(crate) struct NodeHealth {
     /// Set once the node has proved its key in the current attempt to connect.
     pub is_key_proved: bool,
     pub is_ping_outstanding: bool,
-    pub(super) pings: Pings,
+    pub pings: Pings,
     /// A node that was found slow is not a probe candidate before this time.
     pub demoted_until: Duration,
     /// A node that answered a query late is asked last before this time.

@@ -7,10 +7,11 @@
 
 use std::time::Duration;
 
-use super::{Dispatcher, PendingRequest};
-use crate::error::{ClientError, NodeFailure};
+use crate::dispatcher::Dispatcher;
+use crate::error::{DispatchError, NodeFailure};
+use crate::pending::PendingRequest;
 
-pub(super) const RESEND_WINDOW: usize = 4;
+pub(crate) const RESEND_WINDOW: usize = 4;
 /// The time after which a holder of a resent request gets it again, in case it has dropped it.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,7 +63,7 @@ impl Dispatcher {
                     .into_outage_error(self.router.weak_quorum)
             } else if is_timed_out {
                 let failures = self.router.get_failures(now);
-                ClientError::Timeout {
+                DispatchError::Timeout {
                     timeout: self.config.timeout,
                     failures,
                 }
@@ -156,7 +157,7 @@ impl Dispatcher {
     }
 
     /// Sends a request to further nodes while `needs_holder` is true and a node can take it.
-    pub(super) fn add_holders_while(
+    pub(crate) fn add_holders_while(
         &mut self,
         sequence: u64,
         now: Duration,

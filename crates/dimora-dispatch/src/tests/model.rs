@@ -1,7 +1,7 @@
 //! A model of a cluster in virtual time, for one dispatcher.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_ledger::testing::TestCluster;
@@ -11,9 +11,10 @@ use dimora_types::{
     Timestamp, Transfer, TransferId,
 };
 
-use crate::config::ClientConfig;
-use crate::dispatch::{Dispatcher, Effect};
-use crate::error::{ClientError, NodeFailure};
+use crate::config::DispatchConfig;
+use crate::dispatcher::Dispatcher;
+use crate::effect::{CallId, Effect};
+use crate::error::{DispatchError, NodeFailure};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Three round trips to the farthest region.
@@ -66,7 +67,7 @@ pub struct Model {
     pub submit_count: usize,
     pub connect_count: usize,
     /// The wait and the result of each completed request.
-    pub results: Vec<(Duration, Result<Receipt, ClientError>)>,
+    pub results: Vec<(Duration, Result<Receipt, DispatchError>)>,
     cluster: TestCluster,
     now: Duration,
     request_count: u128,
@@ -76,20 +77,19 @@ pub struct Model {
     uploads: Vec<VecDeque<(usize, Message)>>,
     /// When each request executes, and on which lane.
     executions: BTreeMap<Digest, (Duration, NodeId)>,
-    completions: mpsc::Receiver<(Duration, Result<Receipt, ClientError>)>,
-    completion_sender: mpsc::Sender<(Duration, Result<Receipt, ClientError>)>,
+    /// When each call was submitted, by [`CallId`].
+    submission_times: Vec<Duration>,
 }
 
 impl Model {
     /// The dispatcher ranks the 13 nodes by index.
-    pub fn new(config: ClientConfig) -> Self {
+    pub fn new(config: DispatchConfig) -> Self {
         Self::with_node_count(config, 13)
     }
 
-    pub fn with_node_count(config: ClientConfig, node_count: u8) -> Self {
+    pub fn with_node_count(config: DispatchConfig, node_count: u8) -> Self {
         let cluster = TestCluster::new(node_count, 1);
         let committee = cluster.file.committee();
-        let (completion_sender, completions) = mpsc::channel();
         Self {
             dispatcher: Dispatcher::new(committee, committee.nodes().collect(), config, 1),
             modes: vec![Mode::Correct; node_count.into()],
@@ -106,8 +106,7 @@ impl Model {
             inboxes: (0..node_count).map(|_| None).collect(),
             uploads: (0..node_count).map(|_| VecDeque::new()).collect(),
             executions: BTreeMap::new(),
-            completions,
-            completion_sender,
+            submission_times: Vec::new(),
         }
     }
 
@@ -154,9 +153,9 @@ impl Model {
     }
 
     pub fn submit(&mut self, request: Arc<SignedRequest>) {
-        let (sender, now) = (self.completion_sender.clone(), self.now);
-        let callback = Box::new(move |result| sender.send((now, result)).unwrap());
-        self.dispatcher.submit(request, callback, now);
+        let call = CallId(self.submission_times.len());
+        self.submission_times.push(self.now);
+        self.dispatcher.handle_submit(call, request, self.now);
         self.apply_effects();
     }
 
@@ -174,7 +173,7 @@ impl Model {
             (0..self.modes.len() as u8).for_each(|index| self.step_node(NodeId(index)));
             if self
                 .dispatcher
-                .get_deadline()
+                .poll_deadline()
                 .is_some_and(|deadline| deadline + self.scheduling_delay <= self.now)
             {
                 self.dispatcher.handle_tick(self.scheduling_delay, self.now);
@@ -287,7 +286,7 @@ impl Model {
 
     fn apply_effects(&mut self) {
         let received_at = self.now + self.scheduling_delay * TASK_COUNT_PER_ROUND_TRIP;
-        for effect in self.dispatcher.take_effects() {
+        while let Some(effect) = self.dispatcher.poll_effect() {
             match effect {
                 Effect::Connect(node) => {
                     self.connect_count += 1;
@@ -314,17 +313,17 @@ impl Model {
                         .unwrap()
                         .push((received_at, message));
                 }
-                Effect::Complete(callback, result) => callback(result),
-                Effect::Answer(callback, result) => callback(result),
+                Effect::Complete(call, result) => {
+                    let wait = self.now - self.submission_times[call.0];
+                    self.results.push((wait, result));
+                }
+                Effect::Answer(..) => unreachable!("the model sends no query"),
                 Effect::SignProbe => {
                     let request = self.create_request();
-                    self.dispatcher.submit_probe(request, self.now);
+                    self.dispatcher.handle_signed_probe(request, self.now);
                 }
             }
         }
-        let completions = self.completions.try_iter();
-        self.results
-            .extend(completions.map(|(start, result)| (self.now - start, result)));
     }
 }
 

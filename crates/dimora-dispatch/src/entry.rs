@@ -10,56 +10,24 @@
 //! - A node repeatedly holds requests and then refuses them or closes the connection.
 //! - A read through another node is clearly faster than recent requests (see `probe`).
 
-use std::collections::VecDeque;
 use std::ops::RangeBounds;
 use std::time::Duration;
 
-use dimora_types::{Digest, NodeId, Receipt};
+use dimora_types::{NodeId, Receipt};
 
-use super::probe::Probe;
-use super::uploads::LARGE_REQUEST_BYTES;
-use super::{Dispatcher, Holder, PendingRequest};
+use crate::dispatcher::Dispatcher;
+use crate::monitor::{MissingReceipt, Overtaking};
+use crate::pending::{Holder, PendingRequest};
 use crate::statistics::SlowNodeReport;
+use crate::uploads::LARGE_REQUEST_BYTES;
 
 const SAMPLE_COUNT: usize = 9;
 const MAX_LATE_FAILURE_COUNT: u32 = 3;
 const MAX_REPORT_COUNT: usize = 16;
 
-#[derive(Default)]
-pub(super) struct EntryMonitor {
-    pub(super) latencies: VecDeque<Duration>,
-    missing_receipt: Option<MissingReceipt>,
-    overtaking: Option<Overtaking>,
-    pub(super) probe: Option<Probe>,
-    pub(super) next_probe_at: Option<Duration>,
-    pub(super) probe_count: usize,
-}
-
-impl EntryMonitor {
-    pub fn get_median_latency(&self) -> Option<Duration> {
-        let mut latencies = Vec::from(self.latencies.clone());
-        latencies.sort();
-        latencies.get(latencies.len() / 2).copied()
-    }
-}
-
-/// A receipt that `sender` has delivered, and that `carrier` must deliver by `deadline`.
-struct MissingReceipt {
-    digest: Digest,
-    carrier: NodeId,
-    sender: NodeId,
-    deadline: Duration,
-}
-
-/// A receipt has shown that the requests sent before `sent_before` are due by `deadline`.
-struct Overtaking {
-    sent_before: Duration,
-    deadline: Duration,
-}
-
 impl Dispatcher {
     /// Judges the nodes that were sent a request, once `sender` has delivered its receipt.
-    pub(super) fn judge_holders(
+    pub(crate) fn judge_holders(
         &mut self,
         pending: &PendingRequest,
         sender: NodeId,
@@ -131,7 +99,7 @@ impl Dispatcher {
     }
 
     /// After a stall the blocks are large, and nodes finish them at different times.
-    pub(super) fn compute_receipt_deadline(&self, sent_at: Duration, now: Duration) -> Duration {
+    pub(crate) fn compute_receipt_deadline(&self, sent_at: Duration, now: Duration) -> Duration {
         now + (self.config.resend_delay / 2).max(now.saturating_sub(sent_at) / 4)
     }
 
@@ -167,7 +135,7 @@ impl Dispatcher {
     }
 
     /// Judges a node that fails the first of `sequences` that it holds, without a receipt.
-    pub(super) fn judge_failure(
+    pub(crate) fn judge_failure(
         &mut self,
         node: NodeId,
         sequences: impl RangeBounds<u64>,
@@ -196,7 +164,7 @@ impl Dispatcher {
     }
 
     /// Notes a receipt from `node`, whether or not its request is still pending.
-    pub(super) fn monitor_receipt(&mut self, node: NodeId, receipt: &Receipt, now: Duration) {
+    pub(crate) fn monitor_receipt(&mut self, node: NodeId, receipt: &Receipt, now: Duration) {
         let digest = receipt.request_digest();
         self.monitor
             .missing_receipt
@@ -204,7 +172,7 @@ impl Dispatcher {
         self.finish_probe(node, digest, now);
     }
 
-    pub(super) fn monitor_entry_node(&mut self, now: Duration) {
+    pub(crate) fn monitor_entry_node(&mut self, now: Duration) {
         if let Some(missing) = self
             .monitor
             .missing_receipt
@@ -232,12 +200,12 @@ impl Dispatcher {
 
     /// Ranks `node` last, and moves the requests that it holds to the next node. Its connection stays
     /// open for a moment, since it may only be late with their receipts.
-    pub(super) fn demote(&mut self, node: NodeId, reason: &str, now: Duration) {
+    pub(crate) fn demote(&mut self, node: NodeId, reason: &str, now: Duration) {
         self.avoid_node(node, reason, now);
         self.release_movable_requests(node, now);
     }
 
-    pub(super) fn avoid_node(&mut self, node: NodeId, reason: &str, now: Duration) {
+    pub(crate) fn avoid_node(&mut self, node: NodeId, reason: &str, now: Duration) {
         if self.router.ranking().last() != Some(&node) {
             self.report_slow_node(node, reason.to_owned());
         }
@@ -247,7 +215,7 @@ impl Dispatcher {
         self.monitor.probe_count = 0;
     }
 
-    pub(super) fn report_slow_node(&mut self, node: NodeId, reason: String) {
+    pub(crate) fn report_slow_node(&mut self, node: NodeId, reason: String) {
         tracing::warn!(%node, reason, "moving away from an entry node");
         self.monitor.latencies.clear();
         self.statistics.move_count += 1;

@@ -9,9 +9,9 @@ use rand::{RngExt, SeedableRng};
 
 use super::model::{LATENCY, Mode, Model};
 use super::{NO_QUORUM, create_default_model, create_persistent_model};
-use crate::config::ClientConfig;
-use crate::dispatch::health::{ConnectionState, NodeHealth};
-use crate::error::{ClientError, NodeFailure};
+use crate::config::DispatchConfig;
+use crate::error::{DispatchError, NodeFailure};
+use crate::health::{ConnectionState, NodeHealth};
 
 #[test]
 fn lost_quorum_is_reported_within_5_s() {
@@ -20,12 +20,12 @@ fn lost_quorum_is_reported_within_5_s() {
         model.modes.fill(Mode::Refusing(NO_QUORUM));
         model.modes[..5].fill(mode);
         model.run(5000, 1);
-        let [(_, Err(error @ ClientError::NoQuorum { .. }))] = &model.results[..] else {
+        let [(_, Err(DispatchError::NoQuorum { failures }))] = &model.results[..] else {
             panic!("expected one NoQuorum error, got {:?}", model.results);
         };
         assert!(
-            error.to_string().contains("reaches 8 voting nodes"),
-            "{error}"
+            failures.to_string().contains("reaches 8 voting nodes"),
+            "{failures}"
         );
     }
 }
@@ -114,7 +114,7 @@ fn unreachable_nodes_are_no_lost_quorum_while_f_plus_1_others_hold_the_request()
     model.is_stalled = true;
     model.run(10_100, 1);
     assert!(
-        matches!(model.results[..], [(_, Err(ClientError::Timeout { .. }))]),
+        matches!(model.results[..], [(_, Err(DispatchError::Timeout { .. }))]),
         "{:?}",
         model.results
     );
@@ -123,7 +123,7 @@ fn unreachable_nodes_are_no_lost_quorum_while_f_plus_1_others_hold_the_request()
 #[test]
 fn failed_handshakes_are_no_lost_quorum_while_a_retry_is_in_its_last_round_trip() {
     for is_key_proved in [false, true] {
-        let mut model = Model::with_node_count(ClientConfig::default(), 4);
+        let mut model = Model::with_node_count(DispatchConfig::default(), 4);
         model.modes.fill(Mode::Paused);
         model.run(2900, 1);
         let now = Duration::from_millis(2900);
@@ -144,7 +144,7 @@ fn failed_handshakes_are_no_lost_quorum_while_a_retry_is_in_its_last_round_trip(
         model.run(6000, 0);
         assert!(matches!(
             model.results[..],
-            [(_, Err(ClientError::NoQuorum { .. }))]
+            [(_, Err(DispatchError::NoQuorum { .. }))]
         ));
     }
 }
@@ -153,7 +153,7 @@ fn failed_handshakes_are_no_lost_quorum_while_a_retry_is_in_its_last_round_trip(
 #[test]
 #[should_panic(expected = "a distant cluster was reported as unavailable")]
 fn round_trip_beyond_the_connect_timeout_is_no_lost_quorum() {
-    let mut model = Model::with_node_count(ClientConfig::default(), 4);
+    let mut model = Model::with_node_count(DispatchConfig::default(), 4);
     model.modes.fill(Mode::Paused);
     model.run(4600, 1);
     model.modes.fill(Mode::Correct);
@@ -171,9 +171,10 @@ fn timeout_between_receipts_is_not_reported_as_a_lost_quorum() {
     model.modes.fill(Mode::Down);
     model.modes[5] = Mode::Limited(5);
     model.run(12_000, 12_000);
-    let errors = model.results.iter().filter_map(|(_, it)| it.as_ref().err());
-    let reasons: Vec<_> = errors.map(ClientError::reason).collect();
-    assert!(!reasons.is_empty() && !reasons.contains(&"no_quorum"));
+    let results = model.results.iter();
+    let errors: Vec<_> = results.filter_map(|(_, it)| it.as_ref().err()).collect();
+    let is_no_quorum = |error: &&_| matches!(error, DispatchError::NoQuorum { .. });
+    assert!(!errors.is_empty() && !errors.iter().any(is_no_quorum));
 }
 
 #[test]
@@ -285,10 +286,10 @@ fn far_side_of_a_partition_is_rarely_dialled_while_the_near_side_reports_it() {
 
 #[test]
 fn connect_timeout_does_not_depend_on_the_resend_delay() {
-    let mut model = Model::new(ClientConfig {
+    let mut model = Model::new(DispatchConfig {
         connect_timeout: Duration::from_millis(300),
         resend_delay: Duration::from_secs(5),
-        ..ClientConfig::default()
+        ..DispatchConfig::default()
     });
     model.modes[0] = Mode::Paused;
     // Further requests must not postpone the timeout.
@@ -299,7 +300,7 @@ fn connect_timeout_does_not_depend_on_the_resend_delay() {
 
 fn assert_one_no_quorum_error(model: &Model) {
     let results = &model.results[..];
-    let is_expected = matches!(results, [(_, Err(ClientError::NoQuorum { .. }))]);
+    let is_expected = matches!(results, [(_, Err(DispatchError::NoQuorum { .. }))]);
     assert!(is_expected, "expected one NoQuorum error, got {results:?}");
 }
 

@@ -11,7 +11,7 @@ const WAKEUP_COUNT_PER_ROUND_TRIP: u32 = 4;
 const MAX_SUSTAINED_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct SchedulingDelay {
+pub(crate) struct SchedulingDelay {
     last_lateness: Duration,
     /// The peak lateness of two ticks in a row, which decays with each tick.
     sustained_delay: Duration,

@@ -6,6 +6,10 @@
 //! A client in use keeps standby connections, so that it reaches f+1 nodes without a handshake. A
 //! stall makes all banks resend at once, and their handshakes would prolong it.
 
+mod outage;
+mod timeouts;
+
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,46 +17,20 @@ use dimora_types::{ClientMessage, Committee, NodeId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::Effect;
-use super::health::{ConnectionState, NodeHealth};
-use super::scheduling_delay::SchedulingDelay;
-use super::uploads::{Pings, Upload};
-use crate::config::ClientConfig;
-use crate::error::{NodeFailure, NodeFailures};
+use crate::effect::Effect;
+use crate::error::NodeFailure;
+use crate::health::{ConnectionState, NodeHealth};
+use crate::node_set::NodeSet;
+use crate::pings::{Pings, Upload};
+use crate::scheduling_delay::SchedulingDelay;
 
 /// The bucket gains one connection per interval, and holds one per node.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
-/// The idle timeout of every connection that is not to one of the best f+1 working nodes.
-const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The silence after which a node that holds requests is pinged.
-const PING_DELAY: Duration = Duration::from_secs(1);
-/// The silence after which the connection counts as lost.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
-/// The silence after which a node confirms another node's report of no quorum.
-const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(1500);
 /// In a confirmed outage, the time after which an unreachable node is dialled again.
 const REDIAL_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
 const DEMOTION_DURATION: Duration = Duration::from_secs(600);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct NodeSet(u32);
-
-impl NodeSet {
-    pub fn insert(&mut self, node: NodeId) {
-        self.0 |= 1 << node.0;
-    }
-
-    pub fn contains(self, node: NodeId) -> bool {
-        1u32.checked_shl(node.0.into())
-            .is_some_and(|bit| self.0 & bit != 0)
-    }
-
-    pub fn count(self) -> usize {
-        self.0.count_ones() as usize
-    }
-}
-
-pub(super) struct Router {
+pub(crate) struct Router {
     /// Every node once, best first.
     ranking: Vec<NodeId>,
     initial_ranking: Vec<NodeId>,
@@ -65,7 +43,7 @@ pub(super) struct Router {
     redial_interval: Duration,
     pub scheduling_delay: SchedulingDelay,
     pub rng: StdRng,
-    pub effects: Vec<Effect>,
+    pub effects: VecDeque<Effect>,
 }
 
 impl Router {
@@ -82,7 +60,7 @@ impl Router {
             redial_interval: rng.random_range(REDIAL_INTERVAL),
             scheduling_delay: SchedulingDelay::default(),
             rng,
-            effects: Vec::new(),
+            effects: VecDeque::new(),
         }
     }
 
@@ -173,7 +151,7 @@ impl Router {
             health.connection = ConnectionState::Connecting;
             (health.last_used_at, health.silent_since) = (now, now);
             (health.is_first_handshake, health.is_key_proved) = (true, false);
-            self.effects.push(Effect::Connect(node));
+            self.effects.push_back(Effect::Connect(node));
         }
     }
 
@@ -182,12 +160,13 @@ impl Router {
         self.connect(node, now);
         self.health_mut(node).record_send(now);
         self.last_sent_at = now;
-        self.effects.push(Effect::Send(node, message));
+        self.effects.push_back(Effect::Send(node, message));
     }
 
     pub fn send_ping(&mut self, node: NodeId, upload: Option<Upload>, now: Duration) {
         self.health_mut(node).pings.record_ping(upload, now);
-        self.effects.push(Effect::Send(node, ClientMessage::Ping));
+        self.effects
+            .push_back(Effect::Send(node, ClientMessage::Ping));
     }
 
     pub fn release(&mut self, node: NodeId) {
@@ -199,7 +178,7 @@ impl Router {
         health.connection = ConnectionState::Closed;
         health.is_ping_outstanding = false;
         health.pings = Pings::default();
-        self.effects.push(Effect::Close(node));
+        self.effects.push_back(Effect::Close(node));
     }
 
     pub fn record_failure(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
@@ -266,102 +245,5 @@ impl Router {
     pub fn has_standby_connections(&self, now: Duration) -> bool {
         self.list_standby_nodes(now)
             .all(|node| self.health(node).connection == ConnectionState::Open)
-    }
-
-    /// Returns the time at which the first handshake in progress times out.
-    pub fn find_handshake_deadline(&self, connect_timeout: Duration) -> Option<Duration> {
-        (self.nodes.iter())
-            .filter(|it| it.connection == ConnectionState::Connecting)
-            .map(|it| (it.silent_since).saturating_add(it.get_connect_timeout(connect_timeout)))
-            .min()
-    }
-
-    /// Pings silent nodes and closes idle connections. Returns the connections that have timed out.
-    pub fn check_connections(
-        &mut self,
-        config: &ClientConfig,
-        now: Duration,
-    ) -> Vec<(NodeId, String)> {
-        let own_delay = self.scheduling_delay.estimate_round_trip_delay();
-        let (entry_node, idle_timeout) = (self.get_entry_node(), config.idle_timeout);
-        let mut standby_nodes = NodeSet::default();
-        if now < self.last_sent_at + idle_timeout {
-            self.list_standby_nodes(now)
-                .for_each(|node| standby_nodes.insert(node));
-        }
-        let mut timeouts = Vec::new();
-        let mut push_back_count = 0;
-        for index in 0..self.ranking.len() {
-            let node = self.ranking[index];
-            let is_searched = push_back_count <= self.weak_quorum;
-            let health = self.health_mut(node);
-            push_back_count += usize::from(health.is_pushing_back());
-            let silence = now.saturating_sub(health.silent_since);
-            let excess_silence = silence.saturating_sub(own_delay);
-            if health.connection == ConnectionState::Closed {
-                continue;
-            } else if health.connection == ConnectionState::Connecting {
-                let timeout = health.get_connect_timeout(config.connect_timeout);
-                if excess_silence >= timeout {
-                    timeouts.push((node, format!("no handshake within {timeout:?}")));
-                }
-            } else if health.outstanding_count == 0 {
-                // A node that has refused will be asked again, and a handshake costs it far more.
-                let will_be_retried = is_searched && health.get_failure(now).is_some();
-                let limit = if node == entry_node || will_be_retried {
-                    idle_timeout
-                } else {
-                    SECONDARY_IDLE_TIMEOUT
-                };
-                if now >= health.last_used_at + limit && !standby_nodes.contains(node) {
-                    self.close(node);
-                }
-            } else if health.is_ping_outstanding {
-                if excess_silence >= SILENCE_TIMEOUT {
-                    timeouts.push((node, format!("no message for {SILENCE_TIMEOUT:?}")));
-                }
-            } else if silence >= PING_DELAY {
-                // The node gets its full time to answer even if this process was paused.
-                health.silent_since = now - PING_DELAY;
-                health.is_ping_outstanding = true;
-                self.send_ping(node, None, now);
-            }
-        }
-        timeouts
-    }
-
-    pub fn get_failures(&self, now: Duration) -> NodeFailures {
-        let failures =
-            self.nodes.iter().zip(0..).filter_map(|(health, index)| {
-                Some((NodeId(index), health.get_failure(now)?.clone()))
-            });
-        NodeFailures(failures.collect())
-    }
-
-    /// Returns true if f+1 nodes have been found down, not ready or without a quorum since
-    /// `last_receipt_at`, unless f+1 nodes hold requests. One of those is correct, and would have
-    /// refused them. The first receipts after an outage can take seconds.
-    ///
-    /// The cluster may reach a node that this client cannot, so such a node counts only if no
-    /// working node holds a request or is about to, and the client was not late itself. The holder may
-    /// be hostile, so one report of no quorum overrules both exceptions. It also makes a silent node count before its
-    /// timeout, or nodes that fall silent in turn would each postpone the answer.
-    pub fn is_quorum_lost(&self, last_receipt_at: Duration, now: Duration) -> bool {
-        let has_report = (self.nodes.iter())
-            .any(|it| it.reports_no_quorum(now) && it.failed_at() >= Some(last_receipt_at));
-        let is_silent = |it: &NodeHealth| {
-            let is_awaited = it.is_ping_outstanding || it.connection == ConnectionState::Connecting;
-            has_report && is_awaited && now >= it.silent_since + SUSPICIOUS_SILENCE
-        };
-        let holders = (self.nodes.iter()).filter(|it| it.has_admitted_requests() && !is_silent(it));
-        let failed_nodes = (self.nodes.iter()).filter(|it| {
-            is_silent(it) || (it.is_unavailable(now) && it.failed_at() >= Some(last_receipt_at))
-        });
-        let has_working_holder = holders.clone().any(|it| it.get_failure(now).is_none())
-            || self.nodes.iter().any(NodeHealth::is_about_to_admit);
-        let is_inconclusive =
-            |it: &NodeHealth| it.is_unreachable() && (has_working_holder || it.was_client_late);
-        let failed_nodes = failed_nodes.filter(|it| has_report || !is_inconclusive(it));
-        failed_nodes.count() >= self.weak_quorum && holders.count() < self.weak_quorum
     }
 }

@@ -1,13 +1,13 @@
 //! The bank's own machine sends only so many messages per second. The model's uplink stands for it.
 
 use super::model::Model;
-use crate::config::ClientConfig;
+use crate::config::DispatchConfig;
 
 const MESSAGES_PER_S: usize = 32;
 const TRANSFER_COUNT: usize = 10;
 
 fn create_busy_model(node_count: u8) -> Model {
-    let mut model = Model::with_node_count(ClientConfig::default(), node_count);
+    let mut model = Model::with_node_count(DispatchConfig::default(), node_count);
     let request_bytes = model.create_bulk_request(TRANSFER_COUNT).encoded_len();
     model.uplink_bytes_per_s = Some(MESSAGES_PER_S * request_bytes);
     model

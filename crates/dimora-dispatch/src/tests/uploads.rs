@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::model::{Mode, Model};
 use super::{RESEND_WINDOW, create_default_model, create_model};
-use crate::config::ClientConfig;
+use crate::config::DispatchConfig;
 
 fn run_bulk_requests(model: &mut Model, request_count: usize, transfer_count: usize) {
     for _ in 0..request_count {
@@ -178,9 +178,9 @@ fn copies_show_a_slow_uplink_while_the_entry_node_is_silent() {
 
 #[test]
 fn longer_timeout_gives_a_stalling_node_no_more_time_after_a_slow_uplink() {
-    let mut model = create_model(ClientConfig {
+    let mut model = create_model(DispatchConfig {
         timeout: Duration::from_secs(60),
-        ..ClientConfig::default()
+        ..DispatchConfig::default()
     });
     model.uplink_bytes_per_s = Some(375_000);
     run_bulk_requests(&mut model, 1, 8192);

@@ -1,0 +1,205 @@
+//! The dispatcher's state, and the start and end of a submission.
+//!
+//! Every submission completes exactly once, with a verified receipt or an error. A pending request
+//! either has a holder, which is a node that it was sent to, or is in `parked`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Committee, Digest, NodeId, Receipt, SignedRequest};
+
+use crate::config::DispatchConfig;
+use crate::effect::{CallId, Effect};
+use crate::error::DispatchError;
+use crate::monitor::{EntryMonitor, OrderCheck};
+use crate::node_set::NodeSet;
+use crate::pending::{PendingQuery, PendingRequest};
+use crate::router::Router;
+use crate::statistics::ClientStatistics;
+
+/// The timer period while a request is overdue or parked.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The queue of effects returns the memory of a burst down to this many items.
+const RETAINED_EFFECT_CAPACITY: usize = 16;
+
+/// The crate's documentation says how to drive it.
+pub struct Dispatcher {
+    pub(crate) config: DispatchConfig,
+    pub(crate) router: Router,
+    pub(crate) monitor: EntryMonitor,
+    /// By sequence number, so the oldest is first.
+    pub(crate) pending: BTreeMap<u64, PendingRequest>,
+    pub(crate) sequences: foldhash::HashMap<Digest, u64>,
+    pub(crate) parked: BTreeSet<u64>,
+    /// The overdue requests that are being resent.
+    pub(crate) resent: Vec<u64>,
+    pub(crate) is_next_sample_newest: bool,
+    pub(crate) order_checks: Vec<OrderCheck>,
+    pub(crate) queries: BTreeMap<u64, PendingQuery>,
+    pub(crate) next_sequence: u64,
+    /// The requests before this one would probably time out before their receipt, if they were sent now.
+    pub(crate) first_timely_sequence: u64,
+    /// The time from the submission to the receipt of the last request that got one.
+    pub(crate) last_latency: Duration,
+    /// The age at which a request is first resent, which follows the recent latency.
+    pub(crate) first_resend_delay: Duration,
+    pub(crate) last_receipt_at: Duration,
+    pub(crate) last_tick_at: Duration,
+    /// Until this time, large requests wait for the uplink instead of being resent.
+    pub(crate) slow_uplink_until: Duration,
+    pub(crate) statistics: ClientStatistics,
+}
+
+impl Dispatcher {
+    /// `ranking` lists every node once, best first. `seed` must be secret from the nodes.
+    pub fn new(
+        committee: &Committee,
+        ranking: Vec<NodeId>,
+        config: DispatchConfig,
+        seed: u64,
+    ) -> Self {
+        Self {
+            first_resend_delay: config.resend_delay,
+            config,
+            router: Router::new(committee, ranking, seed),
+            monitor: EntryMonitor::default(),
+            pending: BTreeMap::new(),
+            sequences: foldhash::HashMap::default(),
+            parked: BTreeSet::new(),
+            resent: Vec::new(),
+            is_next_sample_newest: false,
+            order_checks: Vec::new(),
+            queries: BTreeMap::new(),
+            next_sequence: 0,
+            first_timely_sequence: 0,
+            last_latency: Duration::ZERO,
+            last_receipt_at: Duration::ZERO,
+            last_tick_at: Duration::ZERO,
+            slow_uplink_until: Duration::ZERO,
+            statistics: ClientStatistics::default(),
+        }
+    }
+
+    /// Returns the oldest effect that the driver has yet to carry out.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        let effect = self.router.effects.pop_front();
+        if effect.is_none() {
+            self.router.effects.shrink_to(RETAINED_EFFECT_CAPACITY);
+        }
+        effect
+    }
+
+    /// Starts to connect to the entry node ahead of the first request.
+    pub fn handle_connect_request(&mut self, now: Duration) {
+        self.router.connect(self.router.get_entry_node(), now);
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        ClientStatistics {
+            has_standby_connections: self.router.has_standby_connections(self.last_tick_at),
+            entry_node: self.router.get_entry_node(),
+            pending_count: self.pending.len(),
+            ..self.statistics.clone()
+        }
+    }
+
+    /// Returns the time at which [`Self::handle_tick`] is due, or `None` if the client is idle.
+    pub fn poll_deadline(&self) -> Option<Duration> {
+        let soon = self.last_tick_at + RETRY_INTERVAL;
+        let later = self.last_tick_at + self.config.resend_delay;
+        if !self.parked.is_empty() {
+            return Some(soon);
+        }
+        let handshake_deadline = (self.router).find_handshake_deadline(self.config.connect_timeout);
+        let later = handshake_deadline.map_or(later, |deadline| deadline.max(soon).min(later));
+        match self.pending.first_key_value() {
+            Some((_, oldest)) => {
+                let allowance = self.first_resend_delay.min(self.config.timeout);
+                Some((oldest.submitted_at + allowance).min(later).max(soon))
+            }
+            None => self.router.has_connections().then_some(later),
+        }
+    }
+
+    /// Starts a submission, which ends with one [`Effect::Complete`] for `call`.
+    pub fn handle_submit(&mut self, call: CallId, request: Arc<SignedRequest>, now: Duration) {
+        let duplicate = self.sequences.get(&request.digest());
+        if let Some(pending) = duplicate.and_then(|sequence| self.pending.get_mut(sequence)) {
+            return pending.calls.push(call);
+        }
+        let limit = self.config.max_pending_count;
+        if self.pending.len() >= limit {
+            let error = DispatchError::TooManyPending { limit };
+            return self
+                .router
+                .effects
+                .push_back(Effect::Complete(call, Err(error)));
+        }
+        let sequence = self.allocate_sequence();
+        self.sequences.insert(request.digest(), sequence);
+        let pending = PendingRequest {
+            request,
+            submitted_at: now,
+            held_since: now,
+            move_count: 0,
+            parked_at: now,
+            holders: Vec::new(),
+            recipients: NodeSet::default(),
+            failed_holders: NodeSet::default(),
+            refusers: NodeSet::default(),
+            refusals: Vec::new(),
+            calls: vec![call],
+        };
+        self.pending.insert(sequence, pending);
+        if !self.parked.is_empty() || !self.add_holder(sequence, now) {
+            self.parked.insert(sequence);
+            self.send_parked(now);
+        }
+    }
+
+    pub(crate) fn allocate_sequence(&mut self) -> u64 {
+        self.next_sequence += 1;
+        self.next_sequence
+    }
+
+    pub(crate) fn remove_request(&mut self, sequence: u64) -> Option<PendingRequest> {
+        let pending = self.pending.remove(&sequence)?;
+        self.sequences.remove(&pending.request.digest());
+        self.parked.remove(&sequence);
+        self.resent.retain(|other| *other != sequence);
+        pending
+            .holders
+            .iter()
+            .for_each(|holder| self.router.release(holder.node));
+        Some(pending)
+    }
+
+    pub(crate) fn complete(
+        &mut self,
+        pending: PendingRequest,
+        result: Result<Receipt, DispatchError>,
+    ) {
+        let results = std::iter::repeat_n(result, pending.calls.len());
+        let completions = pending.calls.into_iter().zip(results);
+        self.router
+            .effects
+            .extend(completions.map(|(call, result)| Effect::Complete(call, result)));
+    }
+
+    pub(crate) fn fail_request(&mut self, sequence: u64, error: DispatchError) {
+        if let Some(pending) = self.remove_request(sequence) {
+            self.complete(pending, Err(error));
+        }
+    }
+
+    /// Fails everything that is pending, and closes every connection.
+    pub fn handle_shutdown(&mut self) {
+        while let Some((&sequence, _)) = self.pending.first_key_value() {
+            self.fail_request(sequence, DispatchError::Closed);
+        }
+        for node in self.router.ranking().to_vec() {
+            self.router.close(node);
+        }
+    }
+}

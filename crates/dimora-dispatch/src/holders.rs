@@ -1,0 +1,123 @@
+//! Gives pending requests to nodes, and takes them back.
+
+use std::time::Duration;
+
+use dimora_types::{ClientMessage, NodeId};
+
+use crate::dispatcher::Dispatcher;
+use crate::node_set::NodeSet;
+use crate::pending::Holder;
+use crate::pings::Upload;
+use crate::uploads::LARGE_REQUEST_BYTES;
+
+impl Dispatcher {
+    /// Sends a request to one more node. Returns false if no node can take it now.
+    pub(crate) fn add_holder(&mut self, sequence: u64, now: Duration) -> bool {
+        let Some(pending) = self.pending.get_mut(&sequence) else {
+            return false;
+        };
+        let mut excluded = pending.refusers;
+        pending
+            .holders
+            .iter()
+            .for_each(|holder| excluded.insert(holder.node));
+        let mut avoided = excluded;
+        for &node in self.router.ranking() {
+            if pending.failed_holders.contains(node)
+                && self.router.health(node).failed_at().is_none()
+            {
+                avoided.insert(node);
+            }
+        }
+        let preferred = self.router.select_node(avoided, now);
+        let Some(node) = preferred.or_else(|| self.router.select_node(excluded, now)) else {
+            return false;
+        };
+        let is_resend = pending.recipients.count() > 0;
+        pending.recipients.insert(node);
+        if pending.holders.is_empty() {
+            pending.held_since += now.saturating_sub(pending.parked_at);
+        }
+        pending.holders.push(Holder { node, sent_at: now });
+        self.statistics.resend_count += u64::from(is_resend);
+        let (request, byte_count) = (pending.request.clone(), pending.request.encoded_len());
+        let mut upload = Upload {
+            sequence,
+            is_copy: pending.holders.len() > 1,
+            sent_at: now,
+            byte_count: None,
+        };
+        let is_large = byte_count > LARGE_REQUEST_BYTES;
+        if is_large && self.router.health(node).pings.is_empty() {
+            self.router.connect(node, now);
+            self.router.send_ping(node, Some(upload), now);
+        }
+        self.router
+            .send(node, ClientMessage::Submit { request, is_resend }, now);
+        if is_large {
+            upload.byte_count = Some(byte_count);
+            self.router.send_ping(node, Some(upload), now);
+        }
+        true
+    }
+
+    /// Returns true if `node` was a holder of the request.
+    pub(crate) fn remove_holder(&mut self, sequence: u64, node: NodeId, now: Duration) -> bool {
+        let Some(pending) = self.pending.get_mut(&sequence) else {
+            return false;
+        };
+        let Some(index) = pending
+            .holders
+            .iter()
+            .position(|holder| holder.node == node)
+        else {
+            return false;
+        };
+        pending.holders.remove(index);
+        pending.failed_holders.insert(node);
+        if pending.failed_holders.count() >= self.router.weak_quorum {
+            pending.failed_holders = NodeSet::default();
+        }
+        self.router.release(node);
+        if pending.holders.is_empty() {
+            pending.parked_at = now;
+            self.parked.insert(sequence);
+        }
+        true
+    }
+
+    /// Stops waiting for `node` on every request that it holds.
+    pub(crate) fn release_requests(&mut self, node: NodeId, now: Duration) {
+        if self.router.health(node).outstanding_count > 0 {
+            for sequence in self.pending.keys().copied().collect::<Vec<_>>() {
+                self.remove_holder(sequence, node, now);
+            }
+        }
+    }
+
+    /// Sends parked requests, oldest first, until no node can take more. Those about to time out go
+    /// last and newest first: under overload, every request would otherwise be sent too late.
+    pub(crate) fn send_parked(&mut self, now: Duration) {
+        let mut start = self.first_timely_sequence;
+        while let Some(&sequence) = self.parked.range(start..).next() {
+            if !self.try_send_parked(sequence, now) {
+                return;
+            }
+            start = sequence + 1;
+        }
+        let mut end = self.first_timely_sequence;
+        while let Some(&sequence) = self.parked.range(..end).next_back()
+            && self.try_send_parked(sequence, now)
+        {
+            end = sequence;
+        }
+    }
+
+    /// Returns false if no node can take any request now.
+    fn try_send_parked(&mut self, sequence: u64, now: Duration) -> bool {
+        if self.add_holder(sequence, now) {
+            return self.parked.remove(&sequence);
+        }
+        self.pending[&sequence].refusers.count() > 0
+    }
+}

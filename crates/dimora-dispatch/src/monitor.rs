@@ -1,0 +1,58 @@
+//! The observations by which the dispatcher judges its entry node.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Digest, NodeId, SignedRequest};
+
+use crate::pending::Holder;
+
+#[derive(Default)]
+pub(crate) struct EntryMonitor {
+    pub latencies: VecDeque<Duration>,
+    pub missing_receipt: Option<MissingReceipt>,
+    pub overtaking: Option<Overtaking>,
+    pub probe: Option<Probe>,
+    pub next_probe_at: Option<Duration>,
+    pub probe_count: usize,
+}
+
+impl EntryMonitor {
+    pub fn get_median_latency(&self) -> Option<Duration> {
+        let mut latencies = Vec::from(self.latencies.clone());
+        latencies.sort();
+        latencies.get(latencies.len() / 2).copied()
+    }
+}
+
+/// A receipt that `sender` has delivered, and that `carrier` must deliver by `deadline`.
+pub(crate) struct MissingReceipt {
+    pub digest: Digest,
+    pub carrier: NodeId,
+    pub sender: NodeId,
+    pub deadline: Duration,
+}
+
+/// A receipt has shown that the requests sent before `sent_before` are due by `deadline`.
+pub(crate) struct Overtaking {
+    pub sent_before: Duration,
+    pub deadline: Duration,
+}
+
+/// The sample `sequence` has been answered, so the requests that its first holder got before it are
+/// due by `deadline`. A lane keeps the order of arrival.
+pub(crate) struct OrderCheck {
+    pub sequence: u64,
+    pub holder: Holder,
+    pub deadline: Duration,
+}
+
+/// One ordered read through another node than the entry node.
+pub(crate) struct Probe {
+    pub node: NodeId,
+    /// When the probe started, and later when it was sent.
+    pub started_at: Duration,
+    pub request: Option<Arc<SignedRequest>>,
+    pub is_sent: bool,
+}

@@ -1,0 +1,45 @@
+//! The requests and queries that have no answer yet.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{NodeId, Refusal, SignedRequest};
+
+use crate::effect::CallId;
+use crate::node_set::NodeSet;
+
+/// A node that a request was sent to, and from which the dispatcher awaits its receipt.
+#[derive(Clone, Copy)]
+pub(crate) struct Holder {
+    pub node: NodeId,
+    pub sent_at: Duration,
+}
+
+pub(crate) struct PendingRequest {
+    pub request: Arc<SignedRequest>,
+    pub submitted_at: Duration,
+    /// When the resend delay started, plus the time without a holder, for which no node is to blame.
+    pub held_since: Duration,
+    /// The number of nodes that were shown to hold the request.
+    pub move_count: usize,
+    /// When the request last had no holder left.
+    pub parked_at: Duration,
+    /// In the order of sending.
+    pub holders: Vec<Holder>,
+    /// Every node that the request was ever sent to.
+    pub recipients: NodeSet,
+    /// Up to f nodes that have failed the request in a row. The request avoids those that have ended
+    /// their own back-off, and so reaches a correct node within f+1 attempts.
+    pub failed_holders: NodeSet,
+    /// The nodes that call the request invalid.
+    pub refusers: NodeSet,
+    pub refusals: Vec<Refusal>,
+    /// More than one if the same request was submitted again while it was pending.
+    pub calls: Vec<CallId>,
+}
+
+pub(crate) struct PendingQuery {
+    pub node: NodeId,
+    pub sent_at: Duration,
+    pub call: CallId,
+}
