@@ -38,8 +38,17 @@ pub struct Currency([u8; 3]);
 implement_text_serde!(Currency);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not an ISO 4217 currency code, such as EUR")]
+#[error("{0:?} {cause}", cause = describe_unknown_code(.0))]
 pub struct UnknownCurrency(pub String);
+
+fn describe_unknown_code(text: &str) -> &'static str {
+    if Currency::is_minor_unit_code(text) {
+        "denotes a minor unit, as GBp denotes pence; write the amount in major units, and the ISO \
+         4217 code in capitals"
+    } else {
+        "is not an ISO 4217 currency code, such as EUR"
+    }
+}
 
 impl Currency {
     pub const EUR: Self = Self(*b"EUR");
@@ -51,6 +60,21 @@ impl Currency {
         code.iter()
             .all(u8::is_ascii_uppercase)
             .then_some(Self(code))
+    }
+
+    /// Returns the currency that `text` mentions, in any letter case. The unit of an amount needs
+    /// [`str::parse`] instead, which also refuses the code of a minor unit.
+    pub fn find_ignoring_case(text: &str) -> Option<Self> {
+        let code = <[u8; 3]>::try_from(text.as_bytes()).ok()?;
+        let currency = Self(code.map(|letter| letter.to_ascii_uppercase()));
+        currency.find_decimal_count().map(|_| currency)
+    }
+
+    /// Returns true for a code such as `GBp` or `USd`. Market data writes the last letter in
+    /// lowercase for a price in minor units.
+    pub fn is_minor_unit_code(text: &str) -> bool {
+        matches!(text.as_bytes(), [_, b'A'..=b'Z', b'a'..=b'z'])
+            && Self::find_ignoring_case(text).is_some()
     }
 
     pub fn to_bytes(self) -> [u8; 3] {
@@ -79,10 +103,8 @@ impl FromStr for Currency {
     type Err = UnknownCurrency;
 
     fn from_str(text: &str) -> Result<Self, UnknownCurrency> {
-        <[u8; 3]>::try_from(text.as_bytes())
-            .ok()
-            .map(|code| Self(code.map(|letter| letter.to_ascii_uppercase())))
-            .filter(|currency| currency.find_decimal_count().is_some())
+        Self::find_ignoring_case(text)
+            .filter(|_| !Self::is_minor_unit_code(text))
             .ok_or_else(|| UnknownCurrency(text.to_owned()))
     }
 }

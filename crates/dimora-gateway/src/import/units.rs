@@ -70,7 +70,7 @@ pub const CURRENCY_NAMES: [(&str, &str); 6] = [
 pub fn strip_currency_unit(text: &str) -> &str {
     let (number, unit) = split_unit(text);
     let symbol = unit.to_lowercase();
-    let is_currency = unit.parse::<Currency>().is_ok()
+    let is_currency = Currency::find_ignoring_case(unit).is_some()
         || CURRENCY_SYMBOLS.iter().any(|(other, _)| *other == symbol);
     if is_currency { number } else { text }
 }
@@ -78,7 +78,7 @@ pub fn strip_currency_unit(text: &str) -> &str {
 /// Returns true if `unit` is the code or a symbol of `currency`.
 pub fn is_currency_unit(unit: &str, currency: Currency) -> bool {
     let symbol = unit.to_lowercase();
-    unit.eq_ignore_ascii_case(currency.as_str())
+    unit.parse() == Ok(currency)
         || (CURRENCY_SYMBOLS.iter())
             .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()))
 }
@@ -117,4 +117,9 @@ pub fn is_amount_unit(word: &str) -> bool {
     is_listed(SCALE_ABBREVIATIONS, &word)
         || is_listed(SCALE_WORDS, &word)
         || (CURRENCY_NAMES.iter()).any(|(names, _)| is_listed(names, &word))
+}
+
+/// Returns true if a word of `text` is a code such as `GBp`.
+pub fn has_minor_unit_code(text: &str) -> bool {
+    (text.split(|it: char| !it.is_alphabetic())).any(Currency::is_minor_unit_code)
 }

@@ -508,3 +508,27 @@ fn marks_and_line_breaks_hide_no_listed_phrase() {
         "may not be meant to be paid",
     );
 }
+
+#[test]
+fn code_of_a_minor_unit_is_not_read_as_its_currency() {
+    for template in [
+        "id,payee,amount,currency\nA,b,1250,CODE\n".to_owned(),
+        "id,payee,amount,currency\nA,b,1250 CODE,GBP\n".to_owned(),
+        "id,payee,amount,currency\nA,b,CODE1250,GBP\n".to_owned(),
+        "id,payee,Amount (CODE)\nA,b,1250\n".to_owned(),
+        "id,payee,amount,currency,note\nA,b,1250,GBP,price in CODE\n".to_owned(),
+        "Currency: CODE\nid,payee,amount,currency\nA,b,1250,GBP\n".to_owned(),
+        "Dividends (CODE)\nid,payee,amount,currency\nA,b,1250,GBP\n".to_owned(),
+        build_pacs008("", &build_transaction("", "1250", "")).replace("EUR", "CODE"),
+    ] {
+        let import =
+            |code| import_with_options(template.replace("CODE", code), &ImportOptions::default());
+        for code in ["GBP", "gbp", "Gbp"] {
+            assert!(
+                list_payments(&import(code).unwrap())[0].contains("|1250.00 GBP|"),
+                "{template}"
+            );
+        }
+        import("GBp").expect_err(&template);
+    }
+}

@@ -62,3 +62,21 @@ fn ambiguous_or_excessive_amounts_are_refused_with_their_cause() {
         Err(MoneyError::Zero)
     );
 }
+
+#[test]
+fn letter_case_is_ignored_unless_it_denotes_a_minor_unit() {
+    for code in ["EUR", "eur", "Eur"] {
+        assert_eq!(code.parse(), Ok(Currency::EUR));
+    }
+    for code in ["GBp", "USd", "EUr", "ZAr"] {
+        let errors = [
+            code.parse::<Currency>().unwrap_err().to_string(),
+            (format!("1250 {code}").parse::<Money>().unwrap_err()).to_string(),
+            (toml::Value::from(code).try_into::<Currency>().unwrap_err()).to_string(),
+        ];
+        assert!(
+            errors.iter().all(|it| it.contains("minor unit")),
+            "{errors:?}"
+        );
+    }
+}

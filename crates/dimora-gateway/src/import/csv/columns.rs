@@ -7,7 +7,7 @@ use dimora_types::Currency;
 use super::harmless_names::is_harmless_name;
 use crate::import::agent_check::AliasKind;
 use crate::import::dates::DateKind;
-use crate::import::units::WORDS_LIKE_CODES;
+use crate::import::units::{WORDS_LIKE_CODES, has_minor_unit_code};
 use crate::import::words::{is_listed, split_words};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,13 +131,16 @@ pub fn find_reference_rank(name: &str) -> Option<usize> {
 
 /// Returns the currency of a column such as `Amount (EUR)` or `amount in EUR`.
 pub fn find_amount_currency(name: &str) -> Option<Currency> {
+    if has_minor_unit_code(name) {
+        return None;
+    }
     let words = split_words(&name.replace(['[', ']'], " "));
     match &words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["amount", code] | ["amount", "in", code]
-            if !is_listed(WORDS_LIKE_CODES, code)
-                || name.contains(&format!("({})", code.to_uppercase())) =>
-        {
-            code.to_uppercase().parse().ok()
+        ["amount", code] | ["amount", "in", code] => {
+            let currency: Currency = code.parse().ok()?;
+            let is_word =
+                is_listed(WORDS_LIKE_CODES, code) && !name.contains(&format!("({currency})"));
+            (!is_word).then_some(currency)
         }
         _ => None,
     }

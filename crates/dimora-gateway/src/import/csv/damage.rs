@@ -439,7 +439,7 @@ pub fn is_year(cell: &str) -> bool {
 }
 
 fn is_currency(cell: &str) -> bool {
-    cell.to_uppercase().parse::<Currency>().is_ok()
+    Currency::find_ignoring_case(cell).is_some()
 }
 
 /// Returns true if `line`, with its quotes read as text, has the cells of a transfer. A line

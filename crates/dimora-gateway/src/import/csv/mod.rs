@@ -149,7 +149,7 @@ fn parse_payment(
         header.amount_currency.or(options.currency),
     ) {
         (Err(_), Some(default)) => default,
-        (cell, _) => name_field("currency", cell?.to_ascii_uppercase().parse())?,
+        (cell, _) => name_field("currency", cell?.parse())?,
     };
     if let Some(other) = header.amount_currency.filter(|it| *it != currency) {
         let unit = other.to_string();

@@ -9,7 +9,8 @@ use crate::import::date_text::{convert_to_date, find_earliest_date};
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::Problem;
 use crate::import::units::{
-    CURRENCY_NAMES, SCALE_ABBREVIATIONS, SCALE_WORDS, WORDS_LIKE_CODES, is_amount_unit,
+    CURRENCY_NAMES, SCALE_ABBREVIATIONS, SCALE_WORDS, WORDS_LIKE_CODES, has_minor_unit_code,
+    is_amount_unit,
 };
 use crate::import::words::{is_listed, split_words};
 
@@ -43,7 +44,8 @@ impl TitleValues {
         let pairs = parts.windows(2);
         let pairs = pairs.filter(|pair| classify_column(pair[0]) == ColumnKind::Currency);
         (self.currencies).extend(pairs.filter_map(|pair| pair[1].parse::<Currency>().ok()));
-        (self.sentence_currencies).extend(list_stated_currencies(&parts));
+        let codes = list_stated_codes(&parts).into_iter();
+        (self.sentence_currencies).extend(codes.filter_map(Currency::find_ignoring_case));
         for (list, texts) in [
             (PAYER_WORDS, &mut self.payers),
             (PAYEE_WORDS, &mut self.payees),
@@ -103,7 +105,8 @@ impl TitleValues {
 }
 
 /// Returns every currency code in `parts` if one follows `in` or a label such as `Currency`.
-fn list_stated_currencies(parts: &[&str]) -> Vec<Currency> {
+fn list_stated_codes<'a>(parts: &[&'a str]) -> Vec<&'a str> {
+    let is_code = |word: &&str| Currency::find_ignoring_case(word).is_some();
     let words = parts
         .iter()
         .flat_map(|part| part.split(|it: char| !it.is_alphabetic()));
@@ -112,19 +115,22 @@ fn list_stated_currencies(parts: &[&str]) -> Vec<Currency> {
         let is_label = classify_column(pair[0]) == ColumnKind::Currency;
         let is_preposition = is_listed("in en code", &pair[0].to_lowercase())
             && !is_listed(WORDS_LIKE_CODES, &pair[1].to_lowercase());
-        (is_label || is_preposition) && pair[1].parse::<Currency>().is_ok()
+        (is_label || is_preposition) && is_code(&pair[1])
     });
-    let codes = words.iter().filter_map(|word| word.parse().ok());
+    let codes = words.into_iter().filter(is_code);
     codes.filter(|_| has_statement).collect()
 }
 
 /// Returns true if `note` has a statement such as `in USD`, and does not name `currency`.
 pub fn states_other_currency(note: &str, currency: Currency) -> bool {
-    let is_code = |word: &str| word.parse::<Currency>().is_ok_and(|it| it != currency);
-    note.split(|it: char| !it.is_alphabetic()).any(is_code) && {
-        let currencies = list_stated_currencies(&[note]);
-        !currencies.is_empty() && !currencies.contains(&currency)
-    }
+    let is_other_unit =
+        |word: &str| Currency::find_ignoring_case(word).is_some() && word.parse() != Ok(currency);
+    note.split(|it: char| !it.is_alphabetic())
+        .any(is_other_unit)
+        && {
+            let codes = list_stated_codes(&[note]);
+            !codes.is_empty() && !codes.iter().any(|code| code.parse() == Ok(currency))
+        }
 }
 
 /// Returns true if `cell` has a word that labels a date.
@@ -144,6 +150,7 @@ pub fn is_instruction(
         || title
             .match_indices("'000")
             .any(|(index, _)| !title[..index].ends_with(char::is_numeric))
+        || has_minor_unit_code(title)
         || has_spanish_thousands(title)
         || has_scaled_currency(title)
         || has_zeros_after_currency(title)
@@ -155,9 +162,8 @@ pub fn is_instruction(
 /// `Miles` is also a name and a unit of length, so it counts only in these forms.
 fn has_spanish_thousands(title: &str) -> bool {
     let words = list_plain_words(title);
-    let is_unit = |word: &str| {
-        word == "de" || word.to_uppercase().parse::<Currency>().is_ok() || is_amount_unit(word)
-    };
+    let is_unit =
+        |word: &str| word == "de" || word.parse::<Currency>().is_ok() || is_amount_unit(word);
     let has_phrase = words
         .windows(2)
         .any(|pair| match [pair[0].as_str(), &pair[1]] {
