@@ -4,6 +4,7 @@ mod account;
 mod admin;
 mod backup;
 mod cluster;
+mod duration;
 mod exit;
 mod files;
 mod gateway;

@@ -10,10 +10,9 @@ use dimora_client::{Client, ClientConfig, ClusterContext};
 use dimora_types::{Bank, BankId, ClusterFile, Digest, Submitter};
 
 use crate::cluster::follow_cluster_file;
+pub use crate::duration::parse_duration;
 use crate::files::{read_cluster_file, read_key_file};
 use crate::output::print_diagnostic;
-
-const MAX_DURATION: Duration = Duration::from_secs(366 * 24 * 60 * 60);
 
 #[derive(Args)]
 pub struct ClusterOptions {
@@ -161,16 +160,6 @@ pub async fn resolve_bank(client: &Client, alias: &str) -> Result<Bank> {
             format!("bank {alias:?} is not in the cluster file, and the lookup failed")
         })?
         .with_context(|| format!("unknown bank {alias:?}: no member has that name, BIC or id"))
-}
-
-/// Parses a positive duration with a unit, such as `10s` or `500ms`.
-pub fn parse_duration(text: &str) -> Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
-    ensure!(
-        !duration.is_zero() && duration <= MAX_DURATION,
-        "it must be over 0 and at most a year"
-    );
-    Ok(duration)
 }
 
 /// [`ClientOptions`] for a command whose `--dry-run` flag needs no cluster. `None` in a dry run.

@@ -13,8 +13,8 @@ use dimora_types::{
     SecretKey,
 };
 
+use crate::duration::parse_retention_period;
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
-use crate::options::parse_duration;
 
 const NODE_COLUMNS: &[&str] = &["public_key", "address", "region"];
 const BANK_COLUMNS: &[&str] = &[
@@ -59,7 +59,7 @@ pub struct InitOptions {
     #[arg(long)]
     threshold: Option<u8>,
     /// How long a transfer's id is remembered; it cannot be changed later
-    #[arg(long, value_name = "DURATION", default_value = "7days", value_parser = parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "7days", value_parser = parse_retention_period)]
     id_window: Duration,
     /// The cluster file to create
     #[arg(

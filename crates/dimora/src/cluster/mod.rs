@@ -14,6 +14,7 @@ use serde_json::json;
 
 pub use self::init::{INIT_EXAMPLE, read_public_key};
 pub use self::store::{follow_cluster_file, store_updates};
+use crate::duration::format_duration;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::{ClusterOptions, parse_duration};
 use crate::output::{Output, print_diagnostic};
@@ -122,7 +123,7 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
         "Cluster    {name}\nId         {id}\nUpdate     {sequence}, with digest {digest}\n\
          Nodes      {node_count}, of which {max_faulty} may fail\nBanks      {bank_count}\n\
          Operators  {threshold} of {operator_count} must sign\nId window  {}",
-        humantime::format_duration(cluster.id_window())
+        format_duration(cluster.id_window())
     );
     if let Some(digest) = unproven_digest {
         text += &format!(

@@ -18,6 +18,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::dry_run::print_instructions;
 use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, RetryAdvice};
+use crate::duration::format_duration;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::options::{ClientOptions, DryRunClientOptions};
@@ -186,7 +187,7 @@ impl Command {
             "it was last modified at {}, and the ledger detects a repeated id only for {}; \
              {OLD_TRANSFER_ADVICE}",
             format_time(modified_at),
-            humantime::format_duration(id_window)
+            format_duration(id_window)
         );
         if modified_at.duration_since(now) <= MAX_RETAINED_LEAD {
             return Ok(Some(modified_at));

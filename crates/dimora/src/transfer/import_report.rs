@@ -12,6 +12,7 @@ use dimora_types::{Timestamp, UnknownReason};
 use indicatif::ProgressBar;
 use tokio::sync::oneshot;
 
+use crate::duration::format_duration;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::output::{Output, format_time, print_diagnostic, print_line, print_text};
@@ -194,7 +195,7 @@ impl RetryAdvice {
         print_diagnostic(format_args!(
             "Run the same command again: it pays each transfer at most once. It pays none whose \
              date is over {} old by then.",
-            humantime::format_duration(self.id_window)
+            format_duration(self.id_window)
         ));
     }
 
@@ -204,7 +205,7 @@ impl RetryAdvice {
                 "Only the start of this run dates its transfers, so the same command pays them \
                  again from {} after its first run. To repeat it, run the same command with \
                  --created-at {} or, if this is not its first run, with the start of the first.",
-                humantime::format_duration(self.id_window),
+                format_duration(self.id_window),
                 format_time(started_at)
             ));
         }
