@@ -35,7 +35,7 @@ fn check_client_message(input: &[u8]) -> bool {
         };
         let unsigned = unsigned.expect("a decoded operation is valid");
         let rebuilt = unsigned.with_signature(request.signature());
-        if request.has_nonce() && request.compute_item_tag(0).is_none() {
+        if request.has_nonce() && !request.reads_replays() {
             // `with_nonce` writes the other of the two tags.
             assert_eq!(rebuilt.split_body().1[1..], request.split_body().1[1..]);
         } else {

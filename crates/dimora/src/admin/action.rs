@@ -104,6 +104,12 @@ pub enum ActionOptions {
         #[arg(long, value_name = "HOST:PORT")]
         address: Label,
     },
+    /// Set how many records the ledger keeps for good for transfers without a date
+    #[command(after_help = format_example!("set-marker-limit --limit 100000000000"))]
+    SetMarkerLimit {
+        #[arg(long, value_name = "COUNT")]
+        limit: u64,
+    },
 }
 
 #[derive(Args)]
@@ -216,6 +222,7 @@ impl ActionOptions {
                 node: NodeId(node),
                 address,
             },
+            Self::SetMarkerLimit { limit } => AdminAction::SetMarkerLimit { limit },
         })
     }
 }
@@ -270,5 +277,6 @@ pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
         AdminAction::SetNodeAddress { node, address } => {
             format!("set the address of node {node} to {address}")
         }
+        AdminAction::SetMarkerLimit { limit } => format!("set the limit on markers to {limit}"),
     }
 }

@@ -1,0 +1,171 @@
+//! Guards: a key that a transfer has written stops every new id that has another value for it.
+//!
+//! A guard is stored like a transfer, under a key that no transfer can have. Its fingerprint is the
+//! value, and its status and height are those of the transfer that wrote it.
+
+use std::collections::BTreeMap;
+
+use dimora_types::{
+    BankId, ConflictReason, Fingerprint, Guard, GuardMode, Timestamp, Transfer, TransferKey,
+    TransferRecord, TransferResult, TransferStatus,
+};
+
+use super::Execution;
+use crate::permanent::FOR_EVER;
+use crate::store::{LedgerStore, build_internal_record, derive_internal_key};
+
+impl<S: LedgerStore> Execution<'_, S> {
+    /// Returns the conflict of the first guard of `transfer` whose key holds another value.
+    pub(super) fn check_guards(
+        &mut self,
+        payer: BankId,
+        transfer: &Transfer,
+    ) -> Result<Option<TransferResult>, S::Error> {
+        for guard in transfer.repeat_checks.list_guards() {
+            let key = derive_guard_key(payer, guard);
+            let is_other = |stored: &TransferRecord| !has_value(stored, guard);
+            let mut other = self.find_record(&key, None, transfer)?.filter(is_other);
+            if other.is_none()
+                && transfer.repeat_checks.is_undated
+                && guard.mode != GuardMode::OnSuccess
+            {
+                other = self.store.get_permanent_record(&key)?.filter(is_other);
+            }
+            if let Some(other) = other
+                && let Some(first_status) = other.status.as_outcome()
+            {
+                return Ok(Some(TransferResult {
+                    status: TransferStatus::CheckConflict(ConflictReason::SimilarId, first_status),
+                    ..other.to_duplicate()
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Retains the guards of `transfer` as long as its `record`.
+    pub(super) fn write_guards(
+        &mut self,
+        payer: BankId,
+        transfer: &Transfer,
+        record: &TransferRecord,
+    ) -> Result<(), S::Error> {
+        let guards = list_written_guards(transfer, record);
+        for guard in
+            guards.filter(|it| it.mode == GuardMode::AnyOutcome || record.status.is_success())
+        {
+            let key = derive_guard_key(payer, guard);
+            let stored = self.find_record(&key, None, transfer)?;
+            if let Some(merged) = merge_guard(guard, record, stored) {
+                self.put_record(key, merged);
+            }
+        }
+        Ok(())
+    }
+
+    /// Corrects the guards that call `transfer` pending, since its reservation ends in `record`.
+    pub(super) fn release_guards(
+        &mut self,
+        payer: BankId,
+        transfer: &Transfer,
+        record: &TransferRecord,
+    ) -> Result<(), S::Error> {
+        for guard in list_written_guards(transfer, record) {
+            let key = derive_guard_key(payer, guard);
+            if let Some(stored) = self.find_record(&key, None, transfer)?
+                && stored.status == TransferStatus::Pending
+                && has_value(&stored, guard)
+            {
+                let released = TransferRecord {
+                    status: record.status,
+                    height: record.height,
+                    ..stored
+                };
+                self.put_record(key, released);
+            }
+        }
+        Ok(())
+    }
+
+    /// `record` has the final status of the undated `transfer`.
+    pub(super) fn write_permanent_guards(
+        &mut self,
+        payer: BankId,
+        transfer: &Transfer,
+        record: &TransferRecord,
+    ) -> Result<(), S::Error> {
+        let record = TransferRecord {
+            retain_until: FOR_EVER,
+            ..*record
+        };
+        let guards = list_written_guards(transfer, &record);
+        for guard in guards.filter(|guard| guard.mode == GuardMode::AnyOutcome) {
+            let key = derive_guard_key(payer, guard);
+            let stored = self.store.get_permanent_record(&key)?;
+            if let Some(merged) = merge_guard(guard, &record, stored) {
+                self.put_marker(payer, key, merged);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the index of a member of `chain` whose guard another member could write with another
+/// value. A chain's plan writes no guard, so it would not see that conflict.
+pub(super) fn find_contradicted_member<'a>(
+    chain: impl Iterator<Item = &'a Transfer> + Clone,
+) -> Option<usize> {
+    let guards = chain.clone().flat_map(|it| it.repeat_checks.list_guards());
+    let written = guards.filter(|guard| guard.mode != GuardMode::CheckOnly);
+    let values: BTreeMap<_, _> = written.map(|guard| (guard.key, guard.value)).collect();
+    let is_contradicted =
+        |guard: &Guard| values.get(&guard.key).is_some_and(|it| *it != guard.value);
+    (chain.into_iter()).position(|it| it.repeat_checks.list_guards().any(is_contradicted))
+}
+
+/// A transfer that is in conflict with a guard writes none.
+fn list_written_guards<'a>(
+    transfer: &'a Transfer,
+    record: &TransferRecord,
+) -> impl Iterator<Item = &'a Guard> + use<'a> {
+    let has_outcome = record.status.as_outcome().is_some();
+    (transfer.repeat_checks.list_guards())
+        .filter(move |guard| has_outcome && guard.mode != GuardMode::CheckOnly)
+}
+
+/// Returns what replaces `stored` when the transfer of `record` writes `guard`, if that differs.
+fn merge_guard(
+    guard: &Guard,
+    record: &TransferRecord,
+    stored: Option<TransferRecord>,
+) -> Option<TransferRecord> {
+    let writer = match stored {
+        Some(stored) if !has_value(&stored, guard) => return None,
+        Some(stored) if rank_status(&stored) >= rank_status(record) => stored,
+        _ => *record,
+    };
+    let retain_until = stored.map_or(Timestamp(0), |it| it.retain_until);
+    let merged = TransferRecord {
+        status: writer.status,
+        retain_until: retain_until.max(record.retain_until),
+        ..build_internal_record(guard.value, writer.height)
+    };
+    (Some(merged) != stored).then_some(merged)
+}
+
+/// A conflict names the writer that makes a second payment the most likely.
+fn rank_status(record: &TransferRecord) -> u8 {
+    match record.status {
+        TransferStatus::Settled => 2,
+        TransferStatus::Pending => 1,
+        _ => 0,
+    }
+}
+
+fn has_value(stored: &TransferRecord, guard: &Guard) -> bool {
+    stored.details.fingerprint == Fingerprint::Short(guard.value)
+}
+
+fn derive_guard_key(payer: BankId, guard: &Guard) -> TransferKey {
+    derive_internal_key("dimora/guard/1", &(payer, guard.key))
+}

@@ -1,0 +1,123 @@
+//! What rule version 4 adds to the lookup of an id: markers, the customers' digest and replays.
+//!
+//! Invariant: an id that has had an outcome when an undated submission was ordered under it has a
+//! marker, or a pending transfer that will write one, unless its payer had no room for markers.
+
+use dimora_types::{
+    BankId, ConflictReason, Fingerprint, FirstStatus, ItemTag, PaymentDetails, RecordExtension,
+    Transfer, TransferKey, TransferRecord, TransferResult, TransferStatus,
+};
+
+use super::Execution;
+use crate::permanent::FOR_EVER;
+use crate::store::LedgerStore;
+
+impl<S: LedgerStore> Execution<'_, S> {
+    /// Returns the tag of the current request's item at `index`, if the request reads replays.
+    #[inline]
+    pub(super) fn get_item_tag(&self, index: u16) -> Option<ItemTag> {
+        (self.tagged_digest.as_ref()).map(|digest| ItemTag::new(digest, index))
+    }
+
+    /// Returns the result of the transfer at `index`, whose payment details are those of `record`.
+    pub(super) fn compare_repeat(
+        &self,
+        index: u16,
+        transfer: &Transfer,
+        record: &TransferRecord,
+        first_status: FirstStatus,
+    ) -> TransferResult {
+        let digests = (
+            transfer.repeat_checks.customer_digest,
+            record.extension.customer_digest,
+        );
+        let status = match digests {
+            (Some(_), None) => {
+                TransferStatus::CheckConflict(ConflictReason::CustomersUnknown, first_status)
+            }
+            (Some(own), Some(first)) if own != first => TransferStatus::Conflict(first_status),
+            _ => record.status,
+        };
+        let is_own = self.get_item_tag(index) == Some(record.details.fingerprint.get_tag());
+        TransferResult {
+            status,
+            is_replay: is_own && !status.is_conflict(),
+            ..record.to_duplicate()
+        }
+    }
+
+    /// Returns the marker of `key`, with the conflict that it answers as its status.
+    pub(super) fn find_marker(
+        &mut self,
+        key: &TransferKey,
+    ) -> Result<Option<TransferRecord>, S::Error> {
+        let marker = self.store.get_permanent_record(key)?;
+        Ok(marker.map(|marker| TransferRecord {
+            status: marker.status.as_outcome().map_or(marker.status, |first| {
+                TransferStatus::CheckConflict(ConflictReason::IdReused, first)
+            }),
+            ..marker
+        }))
+    }
+
+    /// Keeps the guards and the marker of `transfer`, which has reached the status of `record`.
+    pub(super) fn record_checks(
+        &mut self,
+        key: TransferKey,
+        transfer: &Transfer,
+        record: &TransferRecord,
+    ) -> Result<(), S::Error> {
+        self.write_guards(key.payer, transfer, record)?;
+        if transfer.repeat_checks.is_undated && record.status != TransferStatus::Pending {
+            self.write_marker(key, record);
+            self.write_permanent_guards(key.payer, transfer, record)?;
+        }
+        Ok(())
+    }
+
+    /// Makes `record` permanent, since the undated `transfer` has met it and got `result`.
+    pub(super) fn adopt_record(
+        &mut self,
+        key: TransferKey,
+        transfer: &Transfer,
+        record: &TransferRecord,
+        result: &TransferResult,
+    ) -> Result<(), S::Error> {
+        if !self.payer.has_marker_room || self.find_marker(&key)?.is_some() {
+            return Ok(());
+        }
+        if let Some(pending) = self.ledger.books.pending.get(&key) {
+            if !pending.transfer.repeat_checks.is_undated {
+                let mut pending = pending.clone();
+                pending.transfer.repeat_checks.is_undated = true;
+                self.ledger.books.pending.insert(key.payer, pending);
+            }
+            return Ok(());
+        }
+        self.write_marker(key, record);
+        if !result.status.is_conflict() {
+            self.write_permanent_guards(key.payer, transfer, record)?;
+        }
+        Ok(())
+    }
+
+    /// Every repeat of a marker is a conflict, so it keeps no fingerprint.
+    fn write_marker(&mut self, key: TransferKey, record: &TransferRecord) {
+        let marker = TransferRecord {
+            details: PaymentDetails {
+                fingerprint: Fingerprint::Short([0; 8]),
+                ..record.details
+            },
+            retain_until: FOR_EVER,
+            extension: RecordExtension::default(),
+            ..*record
+        };
+        self.put_marker(key.payer, key, marker);
+    }
+
+    /// Puts a marker or a permanent guard, and charges `payer` for it.
+    pub(super) fn put_marker(&mut self, payer: BankId, key: TransferKey, record: TransferRecord) {
+        let location = (self.ledger.version_4.permanent).append_marker(payer, &key, &record);
+        self.store.put_permanent_record(key, record, location);
+    }
+}

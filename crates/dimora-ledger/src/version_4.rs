@@ -1,0 +1,55 @@
+//! The state that rule version 4 adds. It is empty under earlier rules, and no part of their hash.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::{Hasher, RuleVersion, Timestamp};
+
+use crate::id_log::IdLog;
+use crate::ledger::Ledger;
+use crate::limits::MAX_PENDING_TIMEOUT;
+use crate::permanent::{MarkerUsage, PermanentState};
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version4State {
+    /// The last `retain_until` of the transfers from earlier rules, or `None` if there was none.
+    unguarded_until: Option<Timestamp>,
+    pub permanent: PermanentState,
+}
+
+impl Version4State {
+    pub fn add_to_hash(&mut self, hasher: &mut Hasher) {
+        hasher
+            .add(&self.unguarded_until)
+            .add(&self.permanent.compute_digest());
+    }
+}
+
+impl Ledger {
+    #[inline]
+    pub(crate) fn has_version_4_rules(&self) -> bool {
+        self.version >= RuleVersion::V4
+    }
+
+    /// Migrates the state from rule version 3, before the first block of version 4.
+    pub(crate) fn upgrade_to_version_4(&mut self) {
+        // Only a transfer that is dated far ahead is retained for longer, and it has not executed.
+        let limit = (self.timeline.peak_time().max(self.time()))
+            .saturating_add(self.cluster.id_window())
+            .saturating_add(MAX_PENDING_TIMEOUT);
+        let retain_until = self.id_log.find_last_retention();
+        self.version_4.unguarded_until = retain_until.map(|time| time.min(limit));
+    }
+
+    /// Returns true while the id window can hold a transfer from earlier rules, which has no guard.
+    pub(crate) fn has_unguarded_ids(&self) -> bool {
+        !self.has_version_4_rules() || self.version_4.unguarded_until >= Some(self.id_horizon())
+    }
+
+    /// The markers of undated transfers, their guards, and the pins. Its generations never expire.
+    pub fn permanent_log(&self) -> &IdLog {
+        self.version_4.permanent.log()
+    }
+
+    pub fn get_marker_usage(&self) -> MarkerUsage {
+        self.version_4.permanent.get_marker_usage()
+    }
+}
