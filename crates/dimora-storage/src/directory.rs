@@ -13,10 +13,10 @@ use siphasher::sip::SipHasher13;
 use crate::disk::{Disk, DiskFile, PrefixedDisk};
 use crate::error::{IoContext, Result, tolerate_damage};
 use crate::layout::{
-    CHECKPOINT_NAME, COPY_SUFFIX, DAMAGED_SUFFIX, JOURNAL_NAME, NamePattern, RUN_NAMES,
+    CHECKPOINT_NAME, COPY_SUFFIX, DAMAGED_SUFFIX, IdLogKind, JOURNAL_NAME, NamePattern,
     SEGMENT_NAMES, TEMPORARY_SUFFIX, is_managed_file,
 };
-use crate::record::{FILE_HEADER_BYTES, RecordFile, RecordKind};
+use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RecordFile, RecordKind};
 
 /// A copy is synced in steps of this size, so that it does not delay the syncs of the log.
 const COPY_CHUNK_BYTES: u64 = 4 << 20;
@@ -37,7 +37,7 @@ impl DataDirectory {
     pub fn new(disk: Arc<dyn Disk>, cluster_id: Digest, seed: u128) -> Self {
         Self {
             disk,
-            run_names: RUN_NAMES,
+            run_names: IdLogKind::Window.run_names(),
             cluster_id,
             seed,
             created_file_count: Arc::default(),
@@ -305,26 +305,38 @@ impl DataDirectory {
 
     /// If both copies are damaged, the error names the first.
     pub fn read_value_or_copy<T: BorshDeserialize>(&self, name: &str) -> Result<T> {
-        self.read_value(name).or_else(|error| {
-            if !error.is_damage() {
-                return Err(error);
-            }
-            let copy = self.read_value(&format!("{name}{COPY_SUFFIX}"));
-            copy.map_err(|_| error)
-        })
+        read_either_copy(name, |name| self.read_value(name))
     }
 
     /// Like [`Self::read_value_or_copy`], and writes both copies again unless they are equal.
     pub fn repair_value<T: BorshDeserialize + BorshSerialize>(&self, name: &str) -> Result<T> {
         let value = self.read_value_or_copy(name)?;
-        let bytes = encode(&value);
-        let is_equal = |name: &str| {
-            self.read_value::<T>(name)
-                .is_ok_and(|it| encode(&it) == bytes)
-        };
-        if !is_equal(name) || !is_equal(&format!("{name}{COPY_SUFFIX}")) {
-            self.write_value_with_copy(name, &value)?;
-        }
+        self.ensure_value_with_copy(name, &value)?;
         Ok(value)
     }
+
+    /// Like [`Self::write_value_with_copy`], unless both copies hold `value` already.
+    pub fn ensure_value_with_copy<T: BorshSerialize>(&self, name: &str, value: &T) -> Result<()> {
+        let expected = encode(value);
+        let is_equal = |name: &str| {
+            let file = self.open_file(name);
+            let record = file.and_then(|it| it.read_record(FILE_HEADER_BYTES, RecordKind::Value));
+            record.is_ok_and(|record| record[RECORD_HEADER_BYTES..] == expected)
+        };
+        if !is_equal(name) || !is_equal(&format!("{name}{COPY_SUFFIX}")) {
+            self.write_value_with_copy(name, value)?;
+        }
+        Ok(())
+    }
+}
+
+/// Calls `read` with `name`, and after damage with the name of the second copy. If both fail, the error
+/// is the first.
+pub(crate) fn read_either_copy<T>(name: &str, read: impl Fn(&str) -> Result<T>) -> Result<T> {
+    read(name).or_else(|error| {
+        if !error.is_damage() {
+            return Err(error);
+        }
+        read(&format!("{name}{COPY_SUFFIX}")).map_err(|_| error)
+    })
 }

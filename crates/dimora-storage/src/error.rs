@@ -7,7 +7,7 @@ use dimora_ledger::SnapshotError;
 use dimora_types::{Digest, Directory, Height, NodeId, PublicKey};
 use rustix::io::Errno;
 
-use crate::layout::CHECKPOINT_NAME;
+use crate::layout::{CHECKPOINT_NAME, FileKind};
 
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -182,6 +182,16 @@ pub enum StorageError {
 impl StorageError {
     pub(crate) fn is_missing_file(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+
+    /// Returns the kind of the file that the error names.
+    pub(crate) fn get_file_kind(&self) -> Option<FileKind> {
+        match self {
+            Self::Io { file, .. } | Self::Damaged { file, .. } | Self::Unreadable { file, .. } => {
+                FileKind::parse_name(file)
+            }
+            _ => None,
+        }
     }
 
     pub(crate) fn is_unreadable(&self) -> bool {

@@ -11,12 +11,12 @@ use dimora_ledger::Ledger;
 use dimora_types::{Block, Height, Outcome, SignedProposal};
 use parking_lot::Mutex;
 
-use crate::error::{Result, StorageError, tolerate_damage};
+use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
-use crate::ids::FlushedIds;
+use crate::layout::IdLogKind;
 use crate::log::LogReader;
-use crate::state::{ReadableState, State, StateSource};
+use crate::state::{FlushedLogs, ReadableState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
 
 /// Attempts to open an unusable checkpoint are this many times as far apart as they last.
@@ -32,7 +32,7 @@ pub struct Executor {
     pub(crate) headers: Option<Arc<HeaderStore>>,
     checkpoint_height: Height,
     transfers_since_checkpoint: u64,
-    running_checkpoint: Option<JobHandle<FlushedIds>>,
+    running_checkpoint: Option<JobHandle<FlushedLogs>>,
     checkpoint_worker: Worker,
     has_failed: bool,
 }
@@ -123,15 +123,19 @@ impl Executor {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(StorageError::Stopped);
         }
-        let result = match tolerate_damage(step(self))? {
-            Some(result) => result,
-            None => {
-                self.discard_state()?;
-                step(self)?
-            }
-        };
-        self.has_failed = false;
-        Ok(result)
+        let mut result = step(self);
+        // Each attempt replaces the index of at least one log.
+        for _ in IdLogKind::ALL {
+            result = match catch_damage(result)? {
+                Ok(value) => Ok(value),
+                Err(damage) => {
+                    self.discard_state(damage)?;
+                    step(self)
+                }
+            };
+        }
+        self.has_failed = result.is_err();
+        result
     }
 
     /// Writes a checkpoint now and waits for it, so that the next start replays nothing.
@@ -241,18 +245,17 @@ impl Executor {
         Ok(())
     }
 
-    fn discard_state(&mut self) -> Result<()> {
-        tracing::warn!("the id index is damaged; building it again");
-        self.state.ids.run_set.stop_merges();
+    fn discard_state(&mut self, damage: StorageError) -> Result<()> {
+        tracing::warn!("an id index is damaged; building it again");
+        self.state.ids.stop_merges();
         // The state is read from the directory next, so damage that the job has met does not matter.
         if let Some(handle) = self.running_checkpoint.take() {
             tolerate_damage(handle.wait_for_result())?;
         }
         let first_height = self.log.get_first_height();
-        let state = self.source.rebuild_state(first_height == 1)?;
+        let state = self.source.rebuild_state(damage, first_height == 1)?;
         self.state = state.ok_or(StorageError::IncompleteLog(1))?;
         let height = self.state.ledger.height();
-        self.state.readable.lock().damage_count += 1;
         (self.checkpoint_height, self.transfers_since_checkpoint) = (height, 0);
         if height + 1 < first_height {
             return Err(StorageError::IncompleteLog(height + 1));
@@ -285,7 +288,7 @@ impl Drop for Executor {
     /// Readers keep the history index alive, but it must stop writing.
     fn drop(&mut self) {
         drop(self.wait_for_background_work());
-        self.state.ids.run_set.stop_merges();
+        self.state.ids.stop_merges();
         self.state.readable.lock().history.stop_merges();
     }
 }

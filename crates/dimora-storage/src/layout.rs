@@ -11,6 +11,8 @@
 //!
 //! This module imports no other, so every layer can use it.
 
+use IdLogKind::{Permanent, Window};
+
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Ends the name of the second copy of a value that no other file could rebuild.
 pub(crate) const COPY_SUFFIX: &str = ".copy";
@@ -50,9 +52,6 @@ pub(crate) const TABLE_NAMES: NamePattern = NamePattern::new("segment", "table")
 pub(crate) const HEADER_NAMES: NamePattern = NamePattern::new("headers", "dat");
 pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern::new("evidence", "dat");
 pub(crate) const HISTORY_RUN_NAMES: NamePattern = NamePattern::new("history", "run");
-pub(crate) const RUN_NAMES: NamePattern = NamePattern::new("index", "run");
-/// The number is that of the first page.
-pub(crate) const PAGE_FILE_NAMES: NamePattern = NamePattern::new("ids", "pages");
 /// An empty file whose number is the time of the last backup in milliseconds. It has no content,
 /// so that the node can read it whichever user has made the backup.
 pub(crate) const BACKUP_TIME_NAMES: NamePattern = NamePattern::new("backup", "time");
@@ -85,6 +84,34 @@ impl NamePattern {
     }
 }
 
+/// One of the ledger's two logs of records. Each has page files and an index of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum IdLogKind {
+    /// The id log, whose records expire with the id window.
+    Window,
+    /// The permanent log, which holds markers, guards and pins.
+    Permanent,
+}
+
+impl IdLogKind {
+    pub const ALL: [Self; 2] = [Self::Window, Self::Permanent];
+
+    /// The number in a name is that of the file's first page.
+    pub const fn page_file_names(self) -> NamePattern {
+        match self {
+            Self::Window => NamePattern::new("ids", "pages"),
+            Self::Permanent => NamePattern::new("permanent", "pages"),
+        }
+    }
+
+    pub const fn run_names(self) -> NamePattern {
+        match self {
+            Self::Window => NamePattern::new("index", "run"),
+            Self::Permanent => NamePattern::new("permanent", "run"),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FileKind {
     Segment,
@@ -92,8 +119,8 @@ pub(crate) enum FileKind {
     Journal,
     Identity,
     Checkpoint,
-    Pages,
-    IdRun,
+    Pages(IdLogKind),
+    IdRun(IdLogKind),
     History,
     HistoryRun,
     Evidence,
@@ -123,11 +150,13 @@ const FIXED_NAMES: [(&str, FileKind); 14] = [
     (PROBE_NAME, FileKind::Scratch),
 ];
 
-const NUMBERED_NAMES: [(NamePattern, FileKind); 7] = [
+const NUMBERED_NAMES: [(NamePattern, FileKind); 9] = [
     (SEGMENT_NAMES, FileKind::Segment),
     (TABLE_NAMES, FileKind::Table),
-    (PAGE_FILE_NAMES, FileKind::Pages),
-    (RUN_NAMES, FileKind::IdRun),
+    (Window.page_file_names(), FileKind::Pages(Window)),
+    (Window.run_names(), FileKind::IdRun(Window)),
+    (Permanent.page_file_names(), FileKind::Pages(Permanent)),
+    (Permanent.run_names(), FileKind::IdRun(Permanent)),
     (HISTORY_RUN_NAMES, FileKind::HistoryRun),
     (EVIDENCE_NAMES, FileKind::Evidence),
     (HEADER_NAMES, FileKind::Headers),
@@ -160,7 +189,7 @@ pub(crate) fn is_derived(name: &str) -> bool {
     use FileKind::{Evidence, Headers, HistoryRun, IdRun, Table};
     matches!(
         FileKind::parse_name(name),
-        Some(IdRun | HistoryRun | Table | Evidence | Headers)
+        Some(IdRun(_) | HistoryRun | Table | Evidence | Headers)
     )
 }
 

@@ -99,11 +99,11 @@ impl Reader {
     }
 
     /// Returns true from the scrub's finding until the rebuild has replaced the damaged pages, or until
-    /// they expire.
+    /// they expire. It covers the permanent log too.
     pub fn is_id_log_damaged(&self) -> bool {
         let state = self.state.lock();
-        let mut numbers = state.page_files.iter().map(PageFile::first_page_number);
-        numbers.any(|number| state.damaged_page_numbers.contains(&number))
+        let mut ids = state.page_files.iter().map(PageFile::id);
+        ids.any(|id| state.damaged_page_files.contains(&id))
     }
 
     /// How often the start and the scrub have found damage, or a query a read error. A torn last commit is none,

@@ -10,9 +10,8 @@ use super::IdIndex;
 use super::memtable::Memtable;
 use super::page_file::PageFile;
 use super::page_store::PageFlush;
-use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::index::{Run, RunDescriptor, RunFlush};
+use crate::index::{Run, RunDescriptor, RunFlush, remove_runs};
 
 /// The default is an index of no page. Opening it verifies all pages and indexes them.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -28,7 +27,7 @@ pub(crate) struct IdFlush {
     checkpoint: IdCheckpoint,
     pages: PageFlush,
     memtable: Option<Arc<Memtable>>,
-    pub runs: RunFlush,
+    runs: RunFlush,
 }
 
 /// What an [`IdFlush`] has written.
@@ -79,9 +78,9 @@ impl IdIndex {
 
 impl IdFlush {
     /// Returns what the checkpoint must store, and what the index must take over afterwards.
-    pub fn write_files(&mut self, directory: &DataDirectory) -> Result<(IdCheckpoint, FlushedIds)> {
+    pub fn write_files(&mut self) -> Result<(IdCheckpoint, FlushedIds)> {
         let mut checkpoint = std::mem::take(&mut self.checkpoint);
-        let files = self.pages.write_files(directory)?;
+        let files = self.pages.write_files(self.runs.output.directory())?;
         let write_run =
             |it: Arc<Memtable>| it.write_run(&self.runs.output, checkpoint.indexed_page_count);
         let run = self.memtable.take().map(write_run).transpose()?;
@@ -91,7 +90,9 @@ impl IdFlush {
     }
 
     /// The checkpoint must be durable.
-    pub fn remove_expired_files(&self, directory: &DataDirectory) -> Result<()> {
+    pub fn remove_obsolete_files(&self) -> Result<()> {
+        let directory = self.runs.output.directory();
+        remove_runs(directory, &self.runs.obsolete_numbers)?;
         let mut names = self.pages.list_expired_names();
         names.try_for_each(|name| directory.remove_file(name))
     }

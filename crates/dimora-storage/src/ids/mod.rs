@@ -1,4 +1,4 @@
-//! The id index: finds a transfer's newest record in the ledger's id log, by payer and id.
+//! The id index: finds the newest record of a key, which is a payer and an id, in one of the ledger's logs.
 //!
 //! A record is written once, in its page. The index maps a short hash of the key to the page, so
 //! that flushes and merges move 10 bytes per id. Invariant: for each retained key, an entry with
@@ -27,9 +27,10 @@ pub(crate) use entry::encode_id_key;
 use entry::{IdEntry, IdHash};
 use lookahead::Lookahead;
 use memtable::Memtable;
-pub(crate) use page_file::PageFile;
+pub(crate) use page_file::{PageFile, PageFileId};
 use page_store::PageStore;
 use prepared::PreparedBlock;
+pub(crate) use rebuild::get_id_log;
 
 use crate::error::Result;
 use crate::index::{FilterMask, KeyHasher, MergeJob, RunSet};
@@ -49,7 +50,7 @@ pub(crate) struct IdIndex {
     spare: Option<Memtable>,
     /// A memtable becomes a run at the first checkpoint after this many records.
     memtable_record_count: u64,
-    pub run_set: RunSet,
+    run_set: RunSet,
     /// By payer. A greater id is new, so a bank with time-ordered ids needs no lookup.
     greatest_ids: Vec<Option<TransferId>>,
     prepared: PreparedBlock,
@@ -176,6 +177,29 @@ impl IdIndex {
     pub fn page_files(&self) -> &[PageFile] {
         self.pages.files()
     }
+
+    pub fn stop_merges(&mut self) {
+        self.run_set.stop_merges();
+    }
+
+    /// Verifies the newest runs, and then the newest page files, that fit in `budget_bytes`.
+    pub fn verify_newest_files(&self, mut budget_bytes: u64) -> Result<()> {
+        let mut try_reserve = |size_bytes| {
+            let remaining_bytes = budget_bytes.checked_sub(size_bytes);
+            remaining_bytes.map(|bytes| budget_bytes = bytes).is_some()
+        };
+        for run in self.run_set.runs().iter().rev() {
+            if try_reserve(run.descriptor.size_bytes) {
+                run.verify_checksums()?;
+            }
+        }
+        for pages in self.page_files().iter().rev() {
+            if try_reserve(pages.file.get_size()?) {
+                pages.verify_digest()?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Returns the newest record of `key` in `page_numbers`, which the entries with its hash point at. A
@@ -202,7 +226,7 @@ fn search_pages(
             .iter()
             .map(|(other, _)| IdHash::compute(hasher, other));
         if !records.is_empty() && !hashes.any(|other| other == hash) {
-            return Err(page_store::report_page_damage(number));
+            return Err(pages.report_damage(number));
         }
     }
     Ok(None)

@@ -1,4 +1,4 @@
-//! The file of one generation of the id log: one record per page, all of the same length.
+//! The file of one generation of the id log or of the permanent log: one record per page, all of the same length.
 //!
 //! Pages are appended at checkpoints, and the checkpoint's ledger says how many count. Replay
 //! writes the same bytes again, so whatever a crash leaves behind them is harmless.
@@ -11,7 +11,7 @@ use dimora_types::Digest;
 use crate::backup::check_space;
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
-use crate::layout::PAGE_FILE_NAMES;
+use crate::layout::IdLogKind;
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
 const PAGE_RECORD_BYTES: usize = RECORD_HEADER_BYTES + ID_PAGE_BYTES;
@@ -19,17 +19,42 @@ const PAGE_RECORD_BYTES: usize = RECORD_HEADER_BYTES + ID_PAGE_BYTES;
 /// The pages of one sequential read or write.
 const CHUNK_PAGE_COUNT: usize = 64;
 
+/// Identifies a generation, and so the same file on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PageFileId {
+    pub log: IdLogKind,
+    pub first_page_number: u64,
+}
+
+impl PageFileId {
+    pub fn new(log: IdLogKind, generation: &Generation) -> Self {
+        Self {
+            log,
+            first_page_number: generation.pages.start,
+        }
+    }
+
+    pub fn format_name(self) -> String {
+        (self.log.page_file_names()).format_name(self.first_page_number)
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct PageFile {
     pub file: RecordFile,
+    log: IdLogKind,
     pub(super) pages: Range<u64>,
     digest: Digest,
 }
 
 impl PageFile {
-    pub fn open(directory: &DataDirectory, generation: &Generation) -> Result<Self> {
-        let name = PAGE_FILE_NAMES.format_name(generation.pages.start);
-        Self::new(directory.open_file(&name)?, generation).check_size()
+    pub fn open(
+        directory: &DataDirectory,
+        log: IdLogKind,
+        generation: &Generation,
+    ) -> Result<Self> {
+        let name = PageFileId::new(log, generation).format_name();
+        Self::new(directory.open_file(&name)?, log, generation).check_size()
     }
 
     /// Opens the file of the same generation in `directory`.
@@ -50,16 +75,20 @@ impl PageFile {
         Ok(self)
     }
 
-    pub(super) fn new(file: RecordFile, generation: &Generation) -> Self {
+    pub(super) fn new(file: RecordFile, log: IdLogKind, generation: &Generation) -> Self {
         Self {
             file,
+            log,
             pages: generation.pages.clone(),
             digest: generation.digest,
         }
     }
 
-    pub fn first_page_number(&self) -> u64 {
-        self.pages.start
+    pub fn id(&self) -> PageFileId {
+        PageFileId {
+            log: self.log,
+            first_page_number: self.pages.start,
+        }
     }
 
     /// Returns the handle for further pages. If the file has been deleted, or replaced by a shorter copy, that

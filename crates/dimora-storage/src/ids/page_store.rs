@@ -1,4 +1,4 @@
-//! The pages of the id log: in files up to the last checkpoint, and in memory from there.
+//! The pages of one log: in files up to the last checkpoint, and in memory from there.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,10 +7,10 @@ use dimora_ledger::{
     Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page,
 };
 
-use super::page_file::PageFile;
+use super::page_file::{PageFile, PageFileId};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::layout::PAGE_FILE_NAMES;
+use crate::layout::IdLogKind;
 
 /// Consecutive pages, of which the last may be incomplete.
 #[derive(Default)]
@@ -20,6 +20,7 @@ struct PageBuffer {
 }
 
 pub(super) struct PageStore {
+    log: IdLogKind,
     files: Vec<PageFile>,
     /// The pages that a checkpoint is writing.
     frozen: Option<Arc<PageBuffer>>,
@@ -34,6 +35,7 @@ pub(super) struct PageStore {
 
 /// Brings the files up to a checkpoint's ledger.
 pub(super) struct PageFlush {
+    log: IdLogKind,
     files: Vec<PageFile>,
     generations: Vec<Generation>,
     buffer: Arc<PageBuffer>,
@@ -50,24 +52,14 @@ impl PageBuffer {
     }
 }
 
-pub(super) fn decode_page(number: u64, bytes: &[u8]) -> Result<PageRecords> {
-    decode_id_page(bytes).map_err(|_| report_page_damage(number))
-}
-
-pub(super) fn report_page_damage(number: u64) -> StorageError {
-    StorageError::Damaged {
-        file: format!("page {number} of the id log"),
-        offset: 0,
-    }
-}
-
 impl PageStore {
     /// Removes the files that `id_log` does not list.
-    pub fn open(directory: &DataDirectory, id_log: &IdLog) -> Result<Self> {
-        let open = |generation| PageFile::open(directory, generation);
+    pub fn open(directory: &DataDirectory, log: IdLogKind, id_log: &IdLog) -> Result<Self> {
+        let open = |generation| PageFile::open(directory, log, generation);
         let files = (id_log.list_generations().map(open)).collect::<Result<Vec<_>>>()?;
-        remove_other_files(directory, &files)?;
+        remove_other_files(directory, log, &files)?;
         Ok(Self {
+            log,
             files,
             frozen: None,
             spare_bytes: Vec::new(),
@@ -83,6 +75,27 @@ impl PageStore {
 
     pub fn files(&self) -> &[PageFile] {
         &self.files
+    }
+
+    pub fn decode_page(&self, number: u64, bytes: &[u8]) -> Result<PageRecords> {
+        decode_id_page(bytes).map_err(|_| self.report_damage(number))
+    }
+
+    pub fn report_damage(&self, number: u64) -> StorageError {
+        match self.find_file(number) {
+            Some(pages) => pages.file.report_damage(pages.get_offset(number)),
+            None => StorageError::Damaged {
+                file: self.log.page_file_names().format_name(number),
+                offset: 0,
+            },
+        }
+    }
+
+    fn find_file(&self, number: u64) -> Option<&PageFile> {
+        let index = self.files.partition_point(|it| it.pages.end <= number);
+        self.files
+            .get(index)
+            .filter(|it| it.pages.contains(&number))
     }
 
     /// Returns the pages that may hold a retained record, in ascending order.
@@ -129,13 +142,18 @@ impl PageStore {
     fn read_uncached_page(&self, number: u64) -> Result<PageRecords> {
         let page = self.active.get_page(number);
         if let Some(page) = page.or_else(|| self.frozen.as_ref()?.get_page(number)) {
-            return decode_page(number, page);
+            return self.decode_page(number, page);
         }
         let mut records = Vec::new();
-        if let Some(file) = self.files.iter().rfind(|it| it.pages.contains(&number)) {
+        if let Some(file) = self.find_file(number) {
             file.read_pages(number..number + 1, |_, page| {
-                decode_page(number, page).map(|decoded| records = decoded)
+                self.decode_page(number, page)
+                    .map(|decoded| records = decoded)
             })?;
+        }
+        // No page is empty, and none of the permanent log expires.
+        if records.is_empty() && self.log == IdLogKind::Permanent {
+            return Err(self.report_damage(number));
         }
         Ok(records)
     }
@@ -155,6 +173,7 @@ impl PageStore {
         let buffer = Arc::new(std::mem::replace(&mut self.active, successor));
         self.frozen = Some(buffer.clone());
         PageFlush {
+            log: self.log,
             files: self.files.clone(),
             generations: id_log.list_generations().cloned().collect(),
             buffer,
@@ -177,9 +196,11 @@ impl PageFlush {
             let existing = self.files.iter().find(|it| it.pages.start == start);
             let file = match existing {
                 Some(existing) => existing.file.clone(),
-                None => directory.create_file(&PAGE_FILE_NAMES.format_name(start))?,
+                None => {
+                    directory.create_file(&PageFileId::new(self.log, generation).format_name())?
+                }
             };
-            let (file, buffer) = (PageFile::new(file, generation), &self.buffer);
+            let (file, buffer) = (PageFile::new(file, self.log, generation), &self.buffer);
             let first_number = start.max(buffer.first_number);
             if first_number < end {
                 let offsets = buffer.get_offset(first_number)..buffer.get_offset(end);
@@ -193,6 +214,7 @@ impl PageFlush {
             match existing {
                 Some(_) => Ok(PageFile::new(
                     file.restore_if_deleted(directory)?,
+                    self.log,
                     generation,
                 )),
                 None => Ok(file),
@@ -212,9 +234,14 @@ impl PageFlush {
     }
 }
 
-fn remove_other_files(directory: &DataDirectory, kept_files: &[PageFile]) -> Result<()> {
-    let numbers = directory.list_numbers(PAGE_FILE_NAMES)?.into_iter();
+fn remove_other_files(
+    directory: &DataDirectory,
+    log: IdLogKind,
+    kept_files: &[PageFile],
+) -> Result<()> {
+    let names = log.page_file_names();
+    let numbers = directory.list_numbers(names)?.into_iter();
     numbers
         .filter(|number| !kept_files.iter().any(|it| it.pages.start == *number))
-        .try_for_each(|number| directory.remove_file(&PAGE_FILE_NAMES.format_name(number)))
+        .try_for_each(|number| directory.remove_file(&names.format_name(number)))
 }

@@ -1,27 +1,42 @@
 //! Opens the id index, and indexes the pages that its runs do not cover.
 
-use dimora_ledger::Ledger;
+use dimora_ledger::{IdLog, Ledger};
 
 use super::lookahead::Lookahead;
 use super::memtable::Memtable;
-use super::page_store::{PageStore, decode_page, report_page_damage};
+use super::page_store::PageStore;
 use super::prepared::PreparedBlock;
 use super::{IdCheckpoint, IdIndex};
 use crate::error::{Result, StorageError};
 use crate::index::{IndexContext, KeyHasher, Run, RunSet, remove_runs};
+use crate::layout::IdLogKind;
 use crate::options::StoreOptions;
+
+pub(crate) fn get_id_log(ledger: &Ledger, log: IdLogKind) -> &IdLog {
+    match log {
+        IdLogKind::Window => ledger.id_log(),
+        IdLogKind::Permanent => ledger.permanent_log(),
+    }
+}
 
 impl IdIndex {
     /// A checkpoint without runs may come from another owner. So its pages are checked against
-    /// the digests in `ledger`, and the index gets a new hash secret.
+    /// the digests in `ledger`, and the index gets a new hash secret. Removes the files of `log` that
+    /// neither `checkpoint` nor `ledger` lists.
     pub fn open(
-        context: IndexContext,
+        mut context: IndexContext,
+        log: IdLogKind,
         options: &StoreOptions,
         mut checkpoint: IdCheckpoint,
         ledger: &Ledger,
     ) -> Result<Self> {
-        let (directory, id_log) = (context.directory.clone(), ledger.id_log());
-        let pages = PageStore::open(&directory, id_log)?;
+        context.directory = context.directory.with_run_names(log.run_names());
+        let directory = context.directory.clone();
+        let mut unlisted_numbers = directory.list_numbers(log.run_names())?;
+        unlisted_numbers.retain(|number| checkpoint.runs.iter().all(|run| run.number != *number));
+        remove_runs(&directory, &unlisted_numbers)?;
+        let id_log = get_id_log(ledger, log);
+        let pages = PageStore::open(&directory, log, id_log)?;
         let is_new = checkpoint.runs.is_empty();
         let check_cancellation = || match (options.is_cancelled)() {
             true => Err(StorageError::Cancelled),
@@ -78,11 +93,11 @@ impl IdIndex {
     }
 
     fn index_page(&mut self, number: u64, page: &[u8], ledger: &Ledger) -> Result<()> {
-        for (key, _) in decode_page(number, page)? {
+        for (key, _) in self.pages.decode_page(number, page)? {
             if key.payer != dimora_ledger::NO_BANK
                 && ledger.directory().get_bank(key.payer).is_none()
             {
-                return Err(report_page_damage(number));
+                return Err(self.pages.report_damage(number));
             }
             self.add_entry(&key, number);
         }

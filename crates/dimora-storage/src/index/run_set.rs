@@ -66,6 +66,10 @@ fn load_filter(mut run: Run, max_filter_bytes: u64) -> Result<Run> {
 }
 
 impl RunOutput {
+    pub fn directory(&self) -> &DataDirectory {
+        &self.context.directory
+    }
+
     pub fn create_writer(&self, max_entry_count: u64) -> Result<RunWriter> {
         RunWriter::create(&self.context.directory, self.number, max_entry_count)
     }

@@ -223,13 +223,13 @@ impl HistoryRebuild {
         self.executor.write_checkpoint()?;
         let rebuilt_files = self.executor.readable_state().lock().page_files.clone();
         let files = reader.state.lock().page_files.clone();
-        for (file, number) in files.iter().map(|file| (file, file.first_page_number())) {
-            let source = (rebuilt_files.iter()).find(|it| it.first_page_number() == number);
-            let is_damaged = reader.state.lock().damaged_page_numbers.contains(&number);
+        for file in &files {
+            let source = (rebuilt_files.iter()).find(|it| it.id() == file.id());
+            let is_damaged = reader.state.lock().damaged_page_files.contains(&file.id());
             if let Some(source) = source.filter(|_| is_damaged) {
                 let result = file.repair_file(&reader.log.directory, source);
                 if tolerate_damage(result)?.is_some() {
-                    reader.state.lock().damaged_page_numbers.remove(&number);
+                    reader.state.lock().damaged_page_files.remove(&file.id());
                 }
             }
         }

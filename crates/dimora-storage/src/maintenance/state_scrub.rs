@@ -1,7 +1,8 @@
-//! Finds damage in the id log and in the runs of the account history before a lookup or a merge does.
+//! Finds damage in the page files and in the runs of the account history before a lookup or a merge does.
 
 use super::Maintenance;
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
+use crate::ids::PageFileId;
 use crate::index::Run;
 use crate::state::write_history_checkpoint;
 
@@ -11,7 +12,8 @@ const STEP_BUCKET_COUNT: u64 = 4096;
 /// The position of a pass. Files come and go meanwhile, so it holds none open.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct StateCursor {
-    page_number: u64,
+    /// The last page file that the pass has visited.
+    page_file: Option<PageFileId>,
     run_number: u64,
     bucket_index: u64,
     /// True if a step has found damage in the current run.
@@ -30,28 +32,25 @@ impl Maintenance {
     fn scrub_next_page_file(&mut self) -> Result<Option<u64>> {
         let (cursor, state) = (&mut self.state_cursor, &self.reader.state);
         let files = state.lock().page_files.clone();
-        let Some(file) = files
-            .iter()
-            .find(|it| it.first_page_number() >= cursor.page_number)
-        else {
+        let Some(file) = files.iter().find(|it| Some(it.id()) > cursor.page_file) else {
             return Ok(None);
         };
-        cursor.page_number = file.first_page_number() + 1;
+        cursor.page_file = Some(file.id());
         file.file.release_cache();
         // It is opened again, since a start will need its name and its header too.
         let copy = file.open_copy(&self.reader.log.directory);
         // A checkpoint restores a deleted file, and the rebuild cannot.
         let is_deleted = copy.as_ref().is_err_and(StorageError::is_missing_file);
         let is_intact = tolerate_damage(copy.and_then(|it| it.verify_digest()))?.is_some();
-        let (state, number) = (&mut *state.lock(), file.first_page_number());
+        let state = &mut *state.lock();
         if is_intact {
-            state.damaged_page_numbers.remove(&number);
+            state.damaged_page_files.remove(&file.id());
         } else if state
             .page_files
             .iter()
             .any(|it| it.file.salt == file.file.salt)
         {
-            state.damage_count += u64::from(state.damaged_page_numbers.insert(number));
+            state.damage_count += u64::from(state.damaged_page_files.insert(file.id()));
             self.has_id_log_repair_failed &= is_deleted;
         }
         file.file.get_size().map(Some)

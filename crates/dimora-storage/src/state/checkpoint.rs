@@ -10,11 +10,11 @@ use dimora_ledger::Ledger;
 use dimora_types::{ClusterFile, Height, SignedProposal};
 use parking_lot::Mutex;
 
+use super::id_logs::{FlushedLogs, PerLog};
 use super::{ReadableState, write_history_checkpoint};
 use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::ids::{FlushedIds, IdCheckpoint, IdFlush};
-use crate::index::remove_runs;
+use crate::ids::{IdCheckpoint, IdFlush};
 use crate::layout::CHECKPOINT_NAME;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -22,17 +22,17 @@ pub(crate) struct Checkpoint {
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub ledger: Vec<u8>,
     pub next_run_number: u64,
-    pub ids: IdCheckpoint,
+    pub ids: PerLog<IdCheckpoint>,
 }
 
 impl Checkpoint {
-    /// Returns a checkpoint without an id index, which is built when it is opened.
+    /// Returns a checkpoint without indexes, which are built when it is opened.
     pub fn new(last_proposal: Option<Arc<SignedProposal>>, ledger: &Ledger) -> Self {
         Self {
             last_proposal,
             ledger: ledger.encode_snapshot(),
             next_run_number: 1,
-            ids: IdCheckpoint::default(),
+            ids: PerLog::default(),
         }
     }
 
@@ -51,22 +51,20 @@ impl Checkpoint {
 pub(crate) struct CheckpointJob {
     pub(super) directory: DataDirectory,
     pub(super) checkpoint: Checkpoint,
-    pub(super) ids: IdFlush,
+    pub(super) ids: PerLog<IdFlush>,
     pub(super) readable: Arc<Mutex<ReadableState>>,
 }
 
 impl CheckpointJob {
-    pub fn write_files(mut self) -> Result<FlushedIds> {
+    pub fn write_files(mut self) -> Result<FlushedLogs> {
         // The history comes first, because no block up to the checkpoint is executed again.
         write_history_checkpoint(&self.readable)?;
-        let (id_checkpoint, ids) = self.ids.write_files(&self.directory)?;
-        self.checkpoint.ids = id_checkpoint;
+        let flushed = self.ids.write_files(&mut self.checkpoint.ids)?;
         self.directory
             .write_value_with_copy(CHECKPOINT_NAME, &self.checkpoint)?;
-        self.readable.lock().page_files = ids.files.clone();
-        remove_runs(&self.directory, &self.ids.runs.obsolete_numbers)?;
-        self.ids.remove_expired_files(&self.directory)?;
+        self.readable.lock().page_files = flushed.list_page_files();
+        self.ids.remove_obsolete_files()?;
         self.readable.lock().checkpoint_height = self.checkpoint.height();
-        Ok(ids)
+        Ok(flushed)
     }
 }

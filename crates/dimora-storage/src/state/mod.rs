@@ -1,4 +1,4 @@
-//! What execution derives from the log: the ledger, the id index, account history and evidence.
+//! What execution derives from the log: the ledger, its two logs of records, account history and evidence.
 
 mod checkpoint;
 mod entry_resolver;
@@ -9,6 +9,8 @@ mod history_checkpoint;
 mod history_chunk;
 mod history_gaps;
 mod history_queue;
+mod id_logs;
+mod migration;
 mod readable;
 mod restore;
 mod stored;
@@ -31,6 +33,8 @@ pub(crate) use history_checkpoint::write_history_checkpoint;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
 pub(crate) use history_gaps::{bound_dropped_entries, find_stored_height};
 use history_queue::{HistoryQueue, QueuedEntry};
+pub(crate) use id_logs::FlushedLogs;
+use id_logs::PerLog;
 use parking_lot::Mutex;
 pub(crate) use readable::ReadableState;
 pub(crate) use restore::StateSource;
@@ -38,7 +42,7 @@ pub(crate) use stored::{StoredHistory, StoredState, read_checked_ledger, retry_r
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::ids::{FlushedIds, IdIndex};
+use crate::ids::IdIndex;
 use crate::index::IndexContext;
 use crate::worker::{JobHandle, Worker};
 
@@ -49,7 +53,7 @@ pub(crate) struct State {
     pub ledger: Ledger,
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub readable: Arc<Mutex<ReadableState>>,
-    pub ids: IdIndex,
+    pub ids: PerLog<IdIndex>,
     context: IndexContext,
     history_queue: HistoryQueue,
     /// The entries that have been queued since `history_job` started.
@@ -61,13 +65,13 @@ pub(crate) struct State {
 }
 
 struct StateAccess<'a> {
-    ids: &'a mut IdIndex,
+    ids: &'a mut PerLog<IdIndex>,
     readable: &'a Mutex<ReadableState>,
     entries: Vec<QueuedEntry>,
 }
 
 impl State {
-    /// Opens the state that `checkpoint` describes, with its id log and id index in `directory`.
+    /// Opens the state that `checkpoint` describes, with its page files and indexes in `directory`.
     fn open(
         source: &StateSource,
         directory: &DataDirectory,
@@ -80,11 +84,11 @@ impl State {
             uses_threads: options.uses_threads,
         };
         let ledger = Ledger::decode_snapshot(&source.cluster, &checkpoint.ledger)?;
-        let ids = IdIndex::open(context.clone(), options, checkpoint.ids, &ledger)?;
+        let ids = PerLog::open(&context, options, checkpoint.ids, &ledger)?;
         let readable = &mut *source.readable.lock();
         readable.checkpoint_height = ledger.height();
-        readable.page_files = ids.page_files().to_vec();
-        readable.damaged_page_numbers.clear();
+        readable.page_files = ids.list_page_files();
+        readable.damaged_page_files.clear();
         readable.time_falls = ledger.time_falls();
         readable.history.skip_to_ledger(&ledger);
         (readable.evidence).record_missing_views(ledger.list_evidence_views());
@@ -104,7 +108,7 @@ impl State {
 
     /// After an error the state must be discarded.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
-        self.ids.prepare_block(block)?;
+        self.ids.window.prepare_block(block)?;
         let mut access = StateAccess {
             ids: &mut self.ids,
             readable: &self.readable,
@@ -137,7 +141,7 @@ impl State {
 
     /// Captures the state, and drops the runs that have expired.
     pub fn start_checkpoint(&mut self) -> CheckpointJob {
-        let ids = self.ids.start_flush(self.ledger.id_log());
+        let ids = self.ids.start_flush(&self.ledger);
         CheckpointJob {
             directory: self.context.directory.clone(),
             checkpoint: Checkpoint {
@@ -149,7 +153,7 @@ impl State {
         }
     }
 
-    pub fn finish_checkpoint(&mut self, flushed: FlushedIds) {
+    pub fn finish_checkpoint(&mut self, flushed: FlushedLogs) {
         self.ids.finish_flush(flushed);
         // A merge may be due now.
         self.new_entry_count = DUE_HISTORY_ENTRY_COUNT;
@@ -178,26 +182,6 @@ impl State {
         let job = self.history_job.take();
         job.map_or(Ok(()), |job| job.wait_for_result())
     }
-
-    /// Verifies the newest id runs, and then the newest files of the id log, that fit in
-    /// `budget_bytes`.
-    fn verify_newest_files(&self, mut budget_bytes: u64) -> Result<()> {
-        let mut try_reserve = |size_bytes| {
-            let remaining_bytes = budget_bytes.checked_sub(size_bytes);
-            remaining_bytes.map(|bytes| budget_bytes = bytes).is_some()
-        };
-        for run in self.ids.run_set.runs().iter().rev() {
-            if try_reserve(run.descriptor.size_bytes) {
-                run.verify_checksums()?;
-            }
-        }
-        for pages in self.ids.page_files().iter().rev() {
-            if try_reserve(pages.file.get_size()?) {
-                pages.verify_digest()?;
-            }
-        }
-        Ok(())
-    }
 }
 
 impl LedgerStore for StateAccess<'_> {
@@ -209,23 +193,29 @@ impl LedgerStore for StateAccess<'_> {
         key: &TransferKey,
         source: Option<TransferSource>,
     ) -> Result<Option<TransferRecord>> {
-        self.ids.get_record(key, source)
+        self.ids.window.get_record(key, source)
     }
 
     #[inline]
     fn put_record(&mut self, key: TransferKey, _: TransferRecord, location: RecordLocation<'_>) {
-        self.ids.put_record(&key, location);
+        self.ids.window.put_record(&key, location);
     }
 
-    // Execution does not use the permanent log yet.
-    fn get_permanent_record(&mut self, _: &TransferKey) -> Result<Option<TransferRecord>> {
-        Ok(None)
+    fn get_permanent_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>> {
+        self.ids.permanent.get_record(key, None)
     }
 
-    fn put_permanent_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
+    fn put_permanent_record(
+        &mut self,
+        key: TransferKey,
+        _: TransferRecord,
+        location: RecordLocation<'_>,
+    ) {
+        self.ids.permanent.put_record(&key, location);
+    }
 
     fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords> {
-        self.ids.read_page(page_number)
+        self.ids.window.read_page(page_number)
     }
 
     #[inline]

@@ -11,7 +11,7 @@ use super::history_checkpoint::HistoryCheckpoint;
 use super::{EvidenceSet, History};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
-use crate::ids::PageFile;
+use crate::ids::{PageFile, PageFileId};
 use crate::index::Run;
 use crate::layout::{HISTORY_NAME, HISTORY_RUN_NAMES, PRUNED_MARKER_NAME, SEGMENT_NAMES};
 use crate::options::StoreOptions;
@@ -44,10 +44,10 @@ pub(crate) struct ReadableState {
     pub keeps_history: bool,
     /// The oldest block that any peer claims to hold.
     pub oldest_peer_height: Option<Height>,
-    /// The id log of the durable checkpoint.
+    /// The id log and the permanent log of the durable checkpoint, by ascending id.
     pub page_files: Vec<PageFile>,
-    /// The first page of each file of the id log in which the scrub has found damage.
-    pub damaged_page_numbers: BTreeSet<u64>,
+    /// The page files in which the scrub has found damage.
+    pub damaged_page_files: BTreeSet<PageFileId>,
     /// How often the start and the scrub have found damage.
     pub damage_count: u64,
     /// The damaged or missing block for which execution waits.
@@ -74,7 +74,7 @@ impl ReadableState {
             keeps_history: false,
             oldest_peer_height: None,
             page_files: Vec::new(),
-            damaged_page_numbers: BTreeSet::new(),
+            damaged_page_files: BTreeSet::new(),
             damage_count: 0,
             awaited_height: None,
             damaged_ranges: BTreeMap::new(),

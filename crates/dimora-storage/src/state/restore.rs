@@ -1,17 +1,18 @@
 //! Opens the state from the best source that is not damaged: the whole checkpoint, the checkpoint
-//! without its id index, or genesis.
+//! without the index of a log that has damage, or genesis.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dimora_types::ClusterFile;
 use parking_lot::Mutex;
 
+use super::migration::{migrate_version_1, read_checkpoint_or_copy};
 use super::{Checkpoint, ReadableState, State};
 use crate::directory::DataDirectory;
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError, catch_damage};
 use crate::ids::IdCheckpoint;
-use crate::index::remove_runs;
-use crate::layout::{CHECKPOINT_NAME, COPY_SUFFIX, PAGE_FILE_NAMES, RUN_NAMES};
+use crate::layout::{CHECKPOINT_NAME, COPY_SUFFIX, FileKind, IdLogKind};
 use crate::options::StoreOptions;
 
 /// What opening a state needs.
@@ -23,12 +24,6 @@ pub(crate) struct StateSource {
     pub readable: Arc<Mutex<ReadableState>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum IdIndexSource {
-    Checkpoint,
-    IdLog,
-}
-
 impl StateSource {
     /// Opens the history and the evidence in `directory`.
     pub fn open(
@@ -36,7 +31,7 @@ impl StateSource {
         cluster: &ClusterFile,
         options: &StoreOptions,
     ) -> Result<Self> {
-        super::stored::migrate_checkpoint(&directory)?;
+        migrate_version_1(&directory)?;
         Ok(Self {
             readable: Arc::new(Mutex::new(ReadableState::open(&directory, options)?)),
             directory,
@@ -48,19 +43,42 @@ impl StateSource {
     /// Returns `None` if the checkpoint is unusable, and the log could not rebuild it for lack of
     /// its first block. Its files then stay, since a read error may pass.
     pub fn open_state(&self, has_first_block: bool) -> Result<Option<State>> {
-        if let Some(state) = self.restore_state(IdIndexSource::Checkpoint)? {
-            return Ok(Some(state));
+        if !self.directory.contains_value(CHECKPOINT_NAME)? {
+            return self.open_genesis(has_first_block);
         }
-        let has_checkpoint = self.directory.contains_value(CHECKPOINT_NAME)?;
-        self.readable.lock().damage_count += u64::from(has_checkpoint);
-        self.rebuild_state(has_first_block)
+        match catch_damage(self.restore_state(&BTreeSet::new()))? {
+            Ok(state) => Ok(Some(state)),
+            Err(damage) => self.rebuild_state(damage, has_first_block),
+        }
     }
 
-    /// Like [`Self::open_state`], with a new id index in any case.
-    pub fn rebuild_state(&self, has_first_block: bool) -> Result<Option<State>> {
-        if let Some(state) = self.restore_state(IdIndexSource::IdLog)? {
-            return Ok(Some(state));
+    /// Like [`Self::open_state`], with a new index for the log in which `damage` was found. The other
+    /// index stays unless it is damaged too, since building one reads all pages of its log.
+    pub fn rebuild_state(
+        &self,
+        mut damage: StorageError,
+        has_first_block: bool,
+    ) -> Result<Option<State>> {
+        self.readable.lock().damage_count += 1;
+        let mut rebuilt_logs = BTreeSet::new();
+        loop {
+            let previous_count = rebuilt_logs.len();
+            match damage.get_file_kind() {
+                Some(FileKind::Pages(log) | FileKind::IdRun(log)) => _ = rebuilt_logs.insert(log),
+                _ => rebuilt_logs.extend(IdLogKind::ALL),
+            }
+            if rebuilt_logs.len() == previous_count {
+                return self.open_genesis(has_first_block);
+            }
+            match catch_damage(self.restore_state(&rebuilt_logs))? {
+                Ok(state) => return Ok(Some(state)),
+                Err(error) => damage = error,
+            }
         }
+    }
+
+    /// Returns `None` if that would discard a checkpoint which the log cannot replace.
+    fn open_genesis(&self, has_first_block: bool) -> Result<Option<State>> {
         let directory = &self.directory;
         if !has_first_block && directory.contains_value(CHECKPOINT_NAME)? {
             return Ok(None);
@@ -69,10 +87,12 @@ impl StateSource {
             format!("{CHECKPOINT_NAME}{COPY_SUFFIX}"),
             CHECKPOINT_NAME.to_owned(),
         ];
-        for pattern in [PAGE_FILE_NAMES, RUN_NAMES] {
-            let numbers = directory.list_numbers(pattern)?.into_iter();
-            names.extend(numbers.map(|number| pattern.format_name(number)));
-        }
+        names.extend(directory.list_files()?.into_iter().filter(|name| {
+            matches!(
+                FileKind::parse_name(name),
+                Some(FileKind::Pages(_) | FileKind::IdRun(_))
+            )
+        }));
         for name in names {
             if has_first_block {
                 directory.remove_file(&name)?;
@@ -90,25 +110,19 @@ impl StateSource {
         State::open(self, &directory, Checkpoint::create_genesis(&self.cluster))
     }
 
-    /// Returns `None` if there is no checkpoint, or if it or one of its newest files is damaged.
-    fn restore_state(&self, source: IdIndexSource) -> Result<Option<State>> {
-        let directory = &self.directory;
-        let restore = || {
-            let mut checkpoint: Checkpoint = directory.repair_value(CHECKPOINT_NAME)?;
-            if source == IdIndexSource::IdLog && !checkpoint.ids.runs.is_empty() {
-                checkpoint.ids = IdCheckpoint::default();
-                directory.write_value_with_copy(CHECKPOINT_NAME, &checkpoint)?;
+    /// Opens the checkpoint without the indexes of `rebuilt_logs`, and verifies its newest files.
+    fn restore_state(&self, rebuilt_logs: &BTreeSet<IdLogKind>) -> Result<State> {
+        let mut checkpoint = read_checkpoint_or_copy(&self.directory)?;
+        for &log in rebuilt_logs {
+            let ids = checkpoint.ids.get_mut(log);
+            if !ids.runs.is_empty() {
+                *ids = IdCheckpoint::default();
             }
-            let mut numbers = directory.list_numbers(RUN_NAMES)?;
-            numbers.retain(|number| checkpoint.ids.runs.iter().all(|run| run.number != *number));
-            remove_runs(directory, &numbers)?;
-            let state = State::open(self, directory, checkpoint)?;
-            state.verify_newest_files(self.options.startup_verification_bytes)?;
-            Ok(state)
-        };
-        if !directory.contains_value(CHECKPOINT_NAME)? {
-            return Ok(None);
         }
-        tolerate_damage(restore())
+        // This also repairs a damaged copy, and migrates an earlier version.
+        (self.directory).ensure_value_with_copy(CHECKPOINT_NAME, &checkpoint)?;
+        let state = State::open(self, &self.directory, checkpoint)?;
+        (state.ids).verify_newest_files(self.options.startup_verification_bytes)?;
+        Ok(state)
     }
 }

@@ -1,39 +1,25 @@
-//! Reads the derived files of a directory in either checkpoint version, and migrates version 1.
-//!
-//! Version 1 holds the history too, with its runs among those of the id index. A node that prunes
-//! could not rebuild that history, so it is migrated.
+//! Reads the derived files of a directory of any format, and changes none.
 
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use dimora_ledger::Ledger;
-use dimora_types::{ClusterFile, SignedProposal};
+use dimora_types::ClusterFile;
 
 use super::Checkpoint;
 use super::history_checkpoint::HistoryCheckpoint;
-use super::history_chunk::AccountTail;
+use super::migration::{read_any_checkpoint, read_version_1};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::ids::{IdCheckpoint, PageFile};
-use crate::index::{Run, RunDescriptor};
-use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, RUN_NAMES};
+use crate::ids::{PageFile, get_id_log};
+use crate::index::Run;
+use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, IdLogKind};
 use crate::log::LogReader;
-
-#[derive(BorshDeserialize)]
-struct CheckpointVersion1 {
-    last_proposal: Option<Arc<SignedProposal>>,
-    ledger: Vec<u8>,
-    hash_secret: u128,
-    next_run_number: u64,
-    ids: IdCheckpoint,
-    history_runs: Vec<RunDescriptor>,
-    tails: Vec<Vec<AccountTail>>,
-}
 
 /// A checkpoint with its open files, which stay readable if a running node removes them.
 pub(crate) struct StoredState {
     pub checkpoint: Checkpoint,
     pub ledger: Ledger,
+    /// Of the id log and the permanent log.
     pub page_files: Vec<PageFile>,
     /// Without those that do not open, since an index is rebuilt.
     pub id_runs: Vec<Run>,
@@ -60,54 +46,12 @@ fn open_in_either<T>(
     open(directory).or_else(|error| fallback.and_then(|it| open(it).ok()).ok_or(error))
 }
 
-fn read_version_1(directory: &DataDirectory) -> Result<Option<(Checkpoint, HistoryCheckpoint)>> {
-    match directory.open_file(CHECKPOINT_NAME) {
-        Ok(file) if file.version == 1 => {}
-        Err(error) if !error.is_damage() => return Err(error),
-        _ => return Ok(None),
-    }
-    let old: CheckpointVersion1 = directory.read_value(CHECKPOINT_NAME)?;
-    let checkpoint = Checkpoint {
-        last_proposal: old.last_proposal,
-        ledger: old.ledger,
-        next_run_number: old.next_run_number,
-        ids: old.ids,
-    };
-    let history = HistoryCheckpoint {
-        hash_secret: old.hash_secret,
-        next_run_number: old.next_run_number,
-        runs: old.history_runs,
-        tails: old.tails,
-        evidence_count: 0,
-        lost_height: 0,
-    };
-    Ok(Some((checkpoint, history)))
-}
-
-/// The checkpoint is replaced last, so an interrupted migration is repeated.
-pub(crate) fn migrate_checkpoint(directory: &DataDirectory) -> Result<()> {
-    let Some((checkpoint, history)) = tolerate_damage(read_version_1(directory))?.flatten() else {
-        return Ok(());
-    };
-    for run in &history.runs {
-        let name = RUN_NAMES.format_name(run.number);
-        if directory.contains_file(&name)? {
-            directory.rename_file(&name, &HISTORY_RUN_NAMES.format_name(run.number))?;
-        }
-    }
-    directory.write_value_with_copy(HISTORY_NAME, &history)?;
-    directory.write_value_with_copy(CHECKPOINT_NAME, &checkpoint)
-}
-
 /// Returns `None` if there is no checkpoint.
 fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkpoint>> {
     if !directory.contains_value(CHECKPOINT_NAME)? {
         return Ok(None);
     }
-    match read_version_1(directory)? {
-        Some((checkpoint, _)) => Ok(Some(checkpoint)),
-        None => directory.read_value_or_copy(CHECKPOINT_NAME).map(Some),
-    }
+    read_any_checkpoint(directory).map(Some)
 }
 
 /// Returns the ledger of the checkpoint beside `log`, or else the genesis ledger. Fails if the log's block
@@ -136,7 +80,7 @@ impl StoredState {
         Self::read_with_fallback(directory, None, cluster)
     }
 
-    /// Like [`Self::read`], and takes a file of the id log that does not open from `fallback`.
+    /// Like [`Self::read`], and takes a page file that does not open from `fallback`.
     pub fn read_with_fallback(
         directory: &DataDirectory,
         fallback: Option<&DataDirectory>,
@@ -147,15 +91,19 @@ impl StoredState {
                 return Ok(None);
             };
             let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
+            let (mut id_runs, mut page_files) = (Vec::new(), Vec::new());
+            for log in IdLogKind::ALL {
+                let run_directory = directory.with_run_names(log.run_names());
+                let descriptors = checkpoint.ids.get(log).runs.iter();
+                id_runs.extend(descriptors.filter_map(|run| Run::open(&run_directory, *run).ok()));
+                for generation in get_id_log(&ledger, log).list_generations() {
+                    let open = |it: &DataDirectory| PageFile::open(it, log, generation);
+                    page_files.push(open_in_either(directory, fallback, open)?);
+                }
+            }
             Ok(Some(Self {
-                id_runs: (checkpoint.ids.runs.iter())
-                    .filter_map(|run| Run::open(directory, *run).ok())
-                    .collect(),
-                page_files: (ledger.id_log().list_generations())
-                    .map(|pages| {
-                        open_in_either(directory, fallback, |it| PageFile::open(it, pages))
-                    })
-                    .collect::<Result<_>>()?,
+                id_runs,
+                page_files,
                 checkpoint,
                 ledger,
             }))
@@ -176,7 +124,7 @@ impl StoredHistory {
     ) -> Result<Option<Self>> {
         retry_read(|| {
             let (checkpoint, run_names) = match read_version_1(directory)? {
-                Some((_, history)) => (history, RUN_NAMES),
+                Some((_, history)) => (history, IdLogKind::Window.run_names()),
                 None if !directory.contains_value(HISTORY_NAME)? => return Ok(None),
                 None => (
                     directory.read_value_or_copy(HISTORY_NAME)?,

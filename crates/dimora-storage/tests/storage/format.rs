@@ -93,6 +93,19 @@ fn set_version(disk: &SimulatedDisk, name: &str, version: u8) {
         .unwrap();
 }
 
+/// Cuts the last field of a checkpoint, which is the empty index of the permanent log.
+fn remove_permanent_index(disk: &SimulatedDisk, name: &str) {
+    const EMPTY_INDEX_BYTES: u64 = 32;
+    const LENGTH_OFFSET: u64 = 60;
+    const PAYLOAD_OFFSET: u64 = 65;
+    let file = disk.open_file(name).unwrap();
+    let size = file.get_size().unwrap() - EMPTY_INDEX_BYTES;
+    file.set_size(size).unwrap();
+    let payload_length = (size - PAYLOAD_OFFSET) as u32;
+    (file.write_at(LENGTH_OFFSET, &payload_length.to_le_bytes())).unwrap();
+    crate::script::forge_value(disk, name, |_| {});
+}
+
 /// Format 2 checks the version of the newest segment before it changes a file.
 #[test]
 fn a_start_on_format_2_loses_nothing_and_leaves_a_segment_that_format_2_refuses() {
@@ -101,6 +114,9 @@ fn a_start_on_format_2_loses_nothing_and_leaves_a_segment_that_format_2_refuses(
         let disk = SimulatedDisk::default();
         script.advance_store(&mut script.open_store(&disk).unwrap(), height);
         let expected = script.open_store(&disk).unwrap().recovered;
+        for suffix in ["checkpoint", "checkpoint.copy"] {
+            (list_files(&disk, suffix).iter()).for_each(|name| remove_permanent_index(&disk, name));
+        }
         for suffix in ["checkpoint", "checkpoint.copy", "journal", ".log"] {
             (list_files(&disk, suffix).iter()).for_each(|name| set_version(&disk, name, 2));
         }
