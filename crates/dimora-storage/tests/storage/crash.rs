@@ -61,11 +61,25 @@ fn check_recovery(script: &Script, store: &Store, acknowledged: Height) {
 
 #[test]
 fn every_crash_point_keeps_acknowledged_commits() {
-    let script = Script::new(BLOCK_COUNT);
+    check_every_crash_point(&Script::new(BLOCK_COUNT));
+}
+
+#[test]
+fn every_crash_point_keeps_the_permanent_log() {
+    let script = Script::generate_undated(7, 60);
+    let names = list_files(&script.write_disk(), "");
+    for suffix in [".pages", ".run"] {
+        let is_match = |name: &String| name.starts_with("permanent-") && name.ends_with(suffix);
+        assert!(names.iter().any(is_match), "{names:?}");
+    }
+    check_every_crash_point(&script);
+}
+
+fn check_every_crash_point(script: &Script) {
     for operation_count in 0.. {
         let disk = SimulatedDisk::default();
         disk.schedule_failure(operation_count);
-        let acknowledged = run_until_failure(&script, &disk, 0);
+        let acknowledged = run_until_failure(script, &disk, 0);
         if !disk.has_failed() {
             assert!(
                 operation_count > 300,
@@ -84,12 +98,12 @@ fn every_crash_point_keeps_acknowledged_commits() {
             if variant % 2 == 1 {
                 // A second crash, in recovery or soon after it.
                 disk.schedule_failure(random.draw_range(0..=20));
-                acknowledged = run_until_failure(&script, &disk, acknowledged);
+                acknowledged = run_until_failure(script, &disk, acknowledged);
                 disk.clear_failure();
                 disk.lose_power(&mut random);
             }
             let mut store = script.open_store(&disk).unwrap();
-            check_recovery(&script, &store, acknowledged);
+            check_recovery(script, &store, acknowledged);
             script.advance_store(&mut store, script.last_height());
             script.check_reads(&store.reader);
         }

@@ -22,7 +22,7 @@ fn create_snapshot(script: &Script, height: Height) -> SimulatedDisk {
 
 /// Changes the id of the first record in `name` and corrects the page's checksum, as the owner of
 /// a snapshot could in order to have that transfer paid again.
-fn forge_first_id(disk: &SimulatedDisk, name: &str) {
+pub fn forge_first_id(disk: &SimulatedDisk, name: &str) {
     let mut bytes = read_file(disk, name);
     let salt = u64::from_le_bytes(*bytes[44..].first_chunk().unwrap());
     let record = &mut bytes[FILE_HEADER_BYTES..][..PAGE_RECORD_BYTES];

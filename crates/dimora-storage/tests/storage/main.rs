@@ -20,6 +20,7 @@ mod known_issues;
 mod maintenance;
 mod mutation;
 mod owner_key;
+mod permanent_log;
 mod pruned_rebuild;
 mod request_index;
 mod restore;

@@ -53,6 +53,22 @@ impl Script {
         id_window_s: u64,
         upgrade_height: Height,
     ) -> Self {
+        let upgrade = (upgrade_height, RuleVersion::V2);
+        Self::generate_until_version(block_count, transfers_per_request, id_window_s, upgrade)
+    }
+
+    /// From block 4 on every transfer is undated. An id leaves the id log after about 20 blocks, so
+    /// only the permanent log keeps the later repeats from being paid again.
+    pub fn generate_undated(block_count: u64, transfers_per_request: u64) -> Self {
+        Self::generate_until_version(block_count, transfers_per_request, 2, (4, RuleVersion::V4))
+    }
+
+    fn generate_until_version(
+        block_count: u64,
+        transfers_per_request: u64,
+        id_window_s: u64,
+        (upgrade_height, rule_version): (Height, RuleVersion),
+    ) -> Self {
         let spec = ClusterSpec {
             id_window_s,
             ..TestCluster::build_spec(4, BANK_COUNT)
@@ -69,7 +85,7 @@ impl Script {
             cluster.rule_version = if height < upgrade_height {
                 RuleVersion::V1
             } else {
-                RuleVersion::V2
+                rule_version
             };
             let mut requests: Vec<_> = (0..2)
                 .map(|_| generator.generate_request(&cluster, time, transfers_per_request))
@@ -336,11 +352,16 @@ impl RequestGenerator {
                 &Operation::Resolve(vec![resolution]),
             );
         }
+        let repeat_checks = RepeatChecks {
+            is_undated: cluster.rule_version >= RuleVersion::V4,
+            ..RepeatChecks::default()
+        };
         let mut transfers = Vec::new();
         for _ in 0..count {
             if !earlier.is_empty() && self.random.draw_bool(0.3) {
                 transfers.push(Transfer {
                     created_at: time,
+                    repeat_checks,
                     ..self.random.choose_value(&earlier)
                 });
                 continue;
@@ -352,6 +373,7 @@ impl RequestGenerator {
             let transfer = Transfer {
                 reference: format!("invoice {amount}").parse().unwrap(),
                 is_two_phase: self.random.draw_bool(0.1),
+                repeat_checks,
                 ..Transfer::new(id, payee, Amount(amount), Currency::EUR, time)
             };
             self.sent.push((payer, transfer.clone()));
