@@ -92,8 +92,9 @@ impl PermanentState {
         key: &TransferKey,
         record: &TransferRecord,
     ) -> RecordLocation<'_> {
-        self.markers.count += 1;
-        self.get_usage_mut(payer).marker_count += 1;
+        self.markers.count = self.markers.count.saturating_add(1);
+        let usage = self.get_usage_mut(payer);
+        usage.marker_count = usage.marker_count.saturating_add(1);
         self.log.append_permanent_record(key, record)
     }
 

@@ -89,6 +89,20 @@ impl TestCluster {
         Arc::new(request.expect("the test operation must be valid"))
     }
 
+    /// Signs as the client library does: with the nonce of one call, and asking for replays.
+    pub fn sign_call(&self, bank: BankId, nonce: u64, operation: &Operation) -> Arc<SignedRequest> {
+        let (cluster_id, submitter) = (self.file.cluster_id(), Submitter::Bank(bank));
+        let key = derive_test_key(submitter);
+        let request = SignedRequest::sign_with_nonce(
+            cluster_id,
+            submitter,
+            &key,
+            nonce.to_le_bytes(),
+            operation,
+        );
+        Arc::new(request.expect("the test operation must be valid"))
+    }
+
     /// Returns the request of a command that operators 0 and 1 have signed.
     pub fn sign_command(&self, sequence: u64, action: AdminAction) -> Arc<SignedRequest> {
         let mut command = SignedCommand::new(sequence, action);

@@ -76,7 +76,7 @@ impl RepeatChecks {
         *self == Self::NONE
     }
 
-    pub fn list_guards(&self) -> impl Iterator<Item = &Guard> {
+    pub fn list_guards(&self) -> impl Iterator<Item = &Guard> + Clone {
         self.guards.iter().flatten()
     }
 

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use dimora_types::{
-    BankId, ConflictReason, Fingerprint, Guard, GuardMode, Timestamp, Transfer, TransferKey,
-    TransferRecord, TransferResult, TransferStatus,
+    BankId, ConflictReason, Fingerprint, Guard, GuardMode, Height, Timestamp, Transfer,
+    TransferKey, TransferRecord, TransferResult, TransferStatus,
 };
 
 use super::Execution;
@@ -110,17 +110,15 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 }
 
-/// Returns the index of a member of `chain` whose guard another member could write with another
-/// value. A chain's plan writes no guard, so it would not see that conflict.
-pub(super) fn find_contradicted_member<'a>(
+/// Returns true if a member of `chain` could write a guard for which another has another value. A
+/// chain's plan writes no guard, so it would not see that conflict.
+pub(super) fn has_contradictory_guards<'a>(
     chain: impl Iterator<Item = &'a Transfer> + Clone,
-) -> Option<usize> {
-    let guards = chain.clone().flat_map(|it| it.repeat_checks.list_guards());
-    let written = guards.filter(|guard| guard.mode != GuardMode::CheckOnly);
+) -> bool {
+    let mut guards = chain.flat_map(|transfer| transfer.repeat_checks.list_guards());
+    let written = guards.clone().filter(|it| it.mode != GuardMode::CheckOnly);
     let values: BTreeMap<_, _> = written.map(|guard| (guard.key, guard.value)).collect();
-    let is_contradicted =
-        |guard: &Guard| values.get(&guard.key).is_some_and(|it| *it != guard.value);
-    (chain.into_iter()).position(|it| it.repeat_checks.list_guards().any(is_contradicted))
+    guards.any(|guard| values.get(&guard.key).is_some_and(|it| *it != guard.value))
 }
 
 /// A transfer that is in conflict with a guard writes none.
@@ -141,7 +139,7 @@ fn merge_guard(
 ) -> Option<TransferRecord> {
     let writer = match stored {
         Some(stored) if !has_value(&stored, guard) => return None,
-        Some(stored) if rank_status(&stored) >= rank_status(record) => stored,
+        Some(stored) if rank_writer(&stored) >= rank_writer(record) => stored,
         _ => *record,
     };
     let retain_until = stored.map_or(Timestamp(0), |it| it.retain_until);
@@ -153,13 +151,14 @@ fn merge_guard(
     (Some(merged) != stored).then_some(merged)
 }
 
-/// A conflict names the writer that makes a second payment the most likely.
-fn rank_status(record: &TransferRecord) -> u8 {
-    match record.status {
+/// A conflict names the writer that makes a second payment the most likely, and of those the last.
+fn rank_writer(record: &TransferRecord) -> (u8, Height) {
+    let rank = match record.status {
         TransferStatus::Settled => 2,
         TransferStatus::Pending => 1,
         _ => 0,
-    }
+    };
+    (rank, record.height)
 }
 
 fn has_value(stored: &TransferRecord, guard: &Guard) -> bool {

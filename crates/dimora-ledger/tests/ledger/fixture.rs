@@ -152,6 +152,27 @@ impl Fixture {
         )
     }
 
+    pub fn build_undated_transfer(&self, id: u128, payee: u32, amount: u64) -> Transfer {
+        let mut transfer = self.build_transfer(id, payee, amount);
+        transfer.repeat_checks.is_undated = true;
+        transfer
+    }
+
+    /// Lets every record of the id log expire, and drops them.
+    pub fn pass_id_windows(&mut self) {
+        self.run_for(ID_WINDOW * 4);
+        self.restart();
+        assert!(self.store.records.is_empty());
+    }
+
+    pub fn build_resolution(&self, key: TransferKey, decision: Decision) -> Operation {
+        Operation::Resolve(vec![Resolution {
+            key,
+            decision,
+            created_at: self.time,
+        }])
+    }
+
     pub fn send_transfers(&mut self, payer: u32, transfers: &[Transfer]) -> Vec<TransferResult> {
         extract_results(self.execute_operation(payer, Operation::Transfers(transfers.to_vec())))
     }

@@ -10,6 +10,11 @@ fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
         created_at: Timestamp(u64::MAX),
         expires_at: Some(Timestamp(u64::MAX)),
         reference: Reference::new(&"é".repeat(70)).unwrap(),
+        repeat_checks: RepeatChecks {
+            is_undated: true,
+            guards: [Some(Guard::new("key", "value", GuardMode::AnyOutcome)); 2],
+            customer_digest: Some(7),
+        },
         ..build_transfer()
     };
     for count in [1, 127, 128, MAX_REQUEST_TRANSFER_COUNT] {

@@ -1,0 +1,122 @@
+//! The model's markers and guards: a restatement of "Repeat checks" in docs/ledger.md.
+
+use std::collections::BTreeMap;
+
+use dimora_types::ConflictReason::*;
+use dimora_types::TransferStatus::*;
+use dimora_types::*;
+
+/// The outcome of a transfer, and the latest time from which its id window runs.
+#[derive(Clone, Copy)]
+pub struct Writer {
+    pub status: TransferStatus,
+    pub height: Height,
+    pub window_start: u64,
+}
+
+type Guards = BTreeMap<(BankId, [u8; 16]), ([u8; 8], Writer)>;
+
+#[derive(Clone, Default)]
+pub struct ModelChecks {
+    markers: BTreeMap<TransferKey, Writer>,
+    guards: Guards,
+    permanent_guards: Guards,
+}
+
+impl Writer {
+    fn build_conflict(&self, reason: ConflictReason) -> TransferResult {
+        let status = self.status.as_outcome();
+        let status = status.map_or(self.status, |first| CheckConflict(reason, first));
+        TransferResult {
+            is_duplicate: true,
+            ..TransferResult::new(status, self.height)
+        }
+    }
+}
+
+/// `is_counted` says whether a guard with this `window_start` counts for the transfer.
+impl ModelChecks {
+    pub fn find_marker(&self, key: &TransferKey) -> Option<TransferResult> {
+        Some(self.markers.get(key)?.build_conflict(IdReused))
+    }
+
+    pub fn find_similar_id(
+        &self,
+        payer: BankId,
+        checks: &RepeatChecks,
+        is_counted: impl Fn(u64) -> bool,
+    ) -> Option<TransferResult> {
+        checks.list_guards().find_map(|guard| {
+            let key = (payer, guard.key);
+            let recent = (self.guards.get(&key)).filter(|(_, it)| is_counted(it.window_start));
+            let permanent = (self.permanent_guards.get(&key))
+                .filter(|_| checks.is_undated && guard.mode != GuardMode::OnSuccess);
+            let mut stored = recent.into_iter().chain(permanent);
+            let (_, writer) = stored.find(|(value, _)| *value != guard.value)?;
+            Some(writer.build_conflict(SimilarId))
+        })
+    }
+
+    pub fn write_guards(
+        &mut self,
+        payer: BankId,
+        checks: &RepeatChecks,
+        writer: Writer,
+        ends_reservation: bool,
+        is_counted: impl Fn(u64) -> bool,
+    ) {
+        let guards = checks.list_guards();
+        for guard in guards.filter(|it| it.mode != GuardMode::CheckOnly) {
+            let key = (payer, guard.key);
+            let stored = (self.guards.get_mut(&key)).filter(|(_, it)| is_counted(it.window_start));
+            let is_written = guard.mode == GuardMode::AnyOutcome || writer.status.is_success();
+            match stored {
+                Some((value, stored))
+                    if ends_reservation && *value == guard.value && stored.status == Pending =>
+                {
+                    (stored.status, stored.height) = (writer.status, writer.height);
+                }
+                None if is_written => _ = self.guards.remove(&key),
+                _ => {}
+            }
+            if is_written {
+                merge_guard(&mut self.guards, payer, guard, writer);
+            }
+        }
+    }
+
+    /// The guards of `checks` become permanent with the marker.
+    pub fn write_marker(&mut self, key: TransferKey, checks: &RepeatChecks, writer: Writer) {
+        if self.markers.contains_key(&key) {
+            return;
+        }
+        self.markers.insert(key, writer);
+        let guards = checks
+            .list_guards()
+            .filter(|_| !writer.status.is_conflict());
+        for guard in guards.filter(|it| it.mode == GuardMode::AnyOutcome) {
+            merge_guard(&mut self.permanent_guards, key.payer, guard, writer);
+        }
+    }
+}
+
+fn merge_guard(guards: &mut Guards, payer: BankId, guard: &Guard, writer: Writer) {
+    let (value, stored) = (guards.entry((payer, guard.key))).or_insert((guard.value, writer));
+    let rank = |it: &Writer| (it.status == Settled, it.status == Pending, it.height);
+    if *value == guard.value {
+        let window_start = stored.window_start.max(writer.window_start);
+        if rank(&writer) > rank(stored) {
+            *stored = writer;
+        }
+        stored.window_start = window_start;
+    }
+}
+
+/// Returns true if two members of `chain` have one key with different values, and one writes it.
+pub fn has_contradiction(chain: &[Transfer]) -> bool {
+    let guards = || chain.iter().flat_map(|it| it.repeat_checks.list_guards());
+    let is_contradicted = |written: &Guard| {
+        guards().any(|other| other.key == written.key && other.value != written.value)
+    };
+    chain.len() > 1 && guards().any(|it| it.mode != GuardMode::CheckOnly && is_contradicted(it))
+}
