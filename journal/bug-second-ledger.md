@@ -20,8 +20,7 @@ the documented founding with 2f+1.
 
 **Cost.** A founding must end within 30 days. One small file. Whoever wants to found the same cluster file again must delete it with the data.
 
-**Test.** `lost_directories::quorum_of_empty_directories_starts_no_second_ledger` in `dimora`. `quorum_of_reinstalled_nodes_starts_no_second_ledger`
-is expected to fail.
-`founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum` covers the update.
-`quorum_of_reinstalled_nodes_starts_no_second_ledger_after_the_founding_period` covers the date.
+**Later.** The operators' signatures replaced the date and closed the open case: see `signed-founding.md`.
+
+**Test.** `lost_directories::quorum_of_empty_directories_starts_no_second_ledger` in `dimora`.
 A model that tested the operator's tools saw an empty marker count as absent. Now only the id of another cluster does: `empty_marker_starts_no_second_ledger`.

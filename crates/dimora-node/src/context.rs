@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
 
 use crate::error::NodeError;
+use crate::founding::FoundingGate;
 use crate::maintenance::RepairInbox;
 use crate::monitor::metrics::Metrics;
 use crate::pipeline::CoreEvent;
@@ -37,6 +38,7 @@ pub struct Context {
     /// The height of the last reply that the core has signed, which the status shows only later.
     pub replied_height: AtomicU64,
     pub repair_inbox: RepairInbox,
+    pub founding: FoundingGate,
     /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.
     pub core_events: mpsc::UnboundedSender<CoreEvent>,
 }

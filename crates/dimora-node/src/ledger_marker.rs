@@ -1,22 +1,16 @@
 //! Remembers outside the data directory that this node has executed a block of its cluster.
 //!
-//! An empty directory looks like the founding, and only a peer's answer shows otherwise. So 2f+1 nodes on
-//! empty directories, as after a failed mount, would start a second ledger while the others are down.
+//! An empty directory, as after a failed mount, looks like that of a new node. With the marker the node
+//! reports lost data instead of asking for a founding, which the operators might sign by mistake.
 
 use std::fs::{self, File};
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
 use dimora_storage::inherit_owner;
-use dimora_types::{ClusterFile, Digest, RecoveredState, Timestamp};
+use dimora_types::{Digest, RecoveredState};
 
 use crate::config::NodeConfig;
-
-/// Returns true if `cluster` alone rules out a founding at `now`, for a node that has lost the marker too.
-pub fn has_ledger_started(cluster: &ClusterFile, now: Timestamp) -> bool {
-    let deadline = cluster.spec().get_founding_deadline();
-    !cluster.updates().is_empty() || deadline.is_some_and(|deadline| now > deadline)
-}
 
 /// A file that holds the cluster id as text.
 pub struct LedgerMarker {
@@ -54,7 +48,7 @@ impl LedgerMarker {
                 path = %self.path.display(),
                 %error,
                 "cannot note that the ledger has started; on an empty data directory this node \
-                 could help to start a second one"
+                 would accept the founding of a second one"
             );
         }
     }

@@ -19,6 +19,7 @@ mod config_file;
 mod connection_pool;
 mod context;
 mod error;
+mod founding;
 mod hooks;
 mod journal_writers;
 mod ledger_marker;

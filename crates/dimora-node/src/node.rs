@@ -16,9 +16,10 @@ use crate::banks::BankService;
 use crate::config::NodeConfig;
 use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
+use crate::founding::FoundingGate;
 use crate::hooks::Hooks;
 use crate::journal_writers::list_journal_writers;
-use crate::ledger_marker::{LedgerMarker, has_ledger_started};
+use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
 use crate::maintenance::spawn_maintenance;
@@ -99,13 +100,6 @@ impl Node {
         let directory = store.executor.ledger().directory().clone();
         let current_nodes = merge_nodes(&updated, &directory, node, &public_key)?;
         let clock = Clock::start(hooks.wall_clock.clone());
-        let has_ledger_started = has_ledger_started(&updated, clock.read().wall);
-        if has_ledger_started && store.reader.get_last_height() == 0 {
-            tracing::warn!(
-                "this node has no block, and its cluster file has an update or is over 30 days old, so \
-                 it waits for a peer that has one; to found a ledger, run `dimora cluster init` again"
-            );
-        }
         let options = ReplicaOptions {
             config: config.consensus.clone(),
             committee: Arc::new(current_nodes.committee().clone()),
@@ -115,9 +109,12 @@ impl Node {
             cut_policy: hooks.cut_policy,
         };
         let replica = Replica::new(options, store.recovered, clock.read());
-        let mut core = (hooks.wrap_core)(replica.map_err(NodeError::Journal)?);
-        if !has_ledger_started {
-            core.handle_input(dimora_consensus::Input::FoundingAuthorized, clock.read());
+        let core = (hooks.wrap_core)(replica.map_err(NodeError::Journal)?);
+        if core.is_awaiting_founding() {
+            tracing::info!(
+                "this node has never voted, so it waits for f+1 nodes that have the ledger; only \
+                 for a new cluster, the operators run `dimora cluster found`"
+            );
         }
 
         let (core_events, inbox) = mpsc::unbounded_channel();
@@ -138,6 +135,7 @@ impl Node {
             status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
             replied_height: Default::default(),
             repair_inbox: Default::default(),
+            founding: FoundingGate::new(core.is_awaiting_founding()),
             core_events,
         });
 

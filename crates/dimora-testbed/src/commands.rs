@@ -180,7 +180,7 @@ pub fn prepare_cluster(arguments: &PrepareArguments) -> Result<()> {
     let (directory, path) = (arguments.dir.display(), arguments.scenario.display());
     println!("Copy {directory}/node-N to the machine of node N, and run there:");
     println!("  dimora node run --config node-N/node.toml");
-    println!("Then, on a machine that has {directory}/cluster.toml and {directory}/banks:");
+    println!("Then, on a machine that has cluster.toml, banks and operators of {directory}:");
     println!("  dimora-testbed run {path} --attach {directory}");
     Ok(())
 }

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_client::{FoundingError, FoundingRound};
 use dimora_types::{
     Amount, BankId, BankSpec, ClusterFile, ClusterSpec, Currency, Money, NodeSpec, OperatorSet,
     PublicKey, SecretKey,
@@ -19,6 +20,7 @@ use dimora_types::{
 use crate::scenario::Scenario;
 
 const CLUSTER_FILE_NAME: &str = "cluster.toml";
+const OPERATOR_KEY_NAME: &str = "operators/operator-0.key";
 
 /// The number of the ledger's banks that precede those of the scenario. Everything but the
 /// requests themselves names a bank by its rank in the scenario.
@@ -127,7 +129,7 @@ impl Deployment {
                 balances,
             ));
         }
-        let keys = vec![create_key(&directory.join("operators/operator-0.key"))?];
+        let keys = vec![create_key(&directory.join(OPERATOR_KEY_NAME))?];
         let mut spec =
             ClusterSpec::new("testbed", nodes, banks, OperatorSet { threshold: 1, keys });
         spec.id_window_s = scenario
@@ -187,6 +189,30 @@ impl Deployment {
             directory: directory.to_owned(),
             cluster,
         })
+    }
+
+    /// Waits for the nodes, and founds the ledger unless it exists. A machine without the operator's key
+    /// leaves that to another one.
+    pub fn found_ledger(&self) -> Result<()> {
+        let key_path = self.directory.join(OPERATOR_KEY_NAME);
+        if !key_path.exists() {
+            return Ok(());
+        }
+        let key = read_key(&key_path)?;
+        let found_ledger = async {
+            let round = FoundingRound::new(self.cluster.clone())?;
+            round.found_ledger(&[key]).await
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        match runtime.block_on(found_ledger) {
+            Ok(_)
+            | Err(FoundingError::FileHasUpdate { .. } | FoundingError::LedgerExists { .. }) => {
+                Ok(())
+            }
+            Err(error) => Err(error).context("cannot found the ledger"),
+        }
     }
 
     pub fn get_node_path(&self, index: usize, name: &str) -> PathBuf {

@@ -96,6 +96,7 @@ pub fn run_scenario(
         events: Vec::new(),
         late_ends: VecDeque::new(),
     };
+    run.found_ledger()?;
     let is_ready =
         |run: &Run| run.generators.is_ready() && run.cluster.list_lagging_nodes(0).is_empty();
     ensure!(
@@ -166,6 +167,16 @@ impl Run<'_> {
             self.poll_processes()?;
         }
         Ok(is_done(self))
+    }
+
+    /// The founding has its own thread, so that a signal or the exit of a node still ends the run.
+    fn found_ledger(&mut self) -> Result<()> {
+        let deployment = self.cluster.deployment().clone();
+        let founding = thread::spawn(move || deployment.found_ledger());
+        while !founding.is_finished() {
+            self.poll_processes()?;
+        }
+        founding.join().expect("the founding does not panic")
     }
 
     fn read_testbed_cpu_s(&self) -> f64 {

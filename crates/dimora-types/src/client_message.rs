@@ -14,6 +14,7 @@ use crate::cluster_update::ClusterUpdate;
 use crate::currency::Currency;
 use crate::encoding::decode_list;
 use crate::evidence::{Attestation, Evidence};
+use crate::founding::{Founding, FoundingState};
 use crate::hash::Digest;
 use crate::ids::{BankId, Height, Timestamp, View};
 use crate::receipt::OutcomeProof;
@@ -89,6 +90,10 @@ pub enum NodeQuery {
     },
     /// Like [`Self::Status`], with [`crate::Problem::UncheckedHistory`] until the first scrub pass has ended.
     HistoryStatus,
+    /// Open to any key: whether the node waits for a founding, and under which nonce.
+    FoundingState,
+    /// Open to any key: a signed founding. The answer is the [`FoundingState`] in which it arrived.
+    Found(Founding),
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -151,6 +156,7 @@ pub enum Answer {
     FirstOperations(
         #[borsh(deserialize_with = "decode_list::<MAX_REQUEST_TRANSFER_COUNT, _>")] Vec<bool>,
     ),
+    FoundingState(FoundingState),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

@@ -1,7 +1,6 @@
 //! The content of `cluster.toml`, before validation.
 
-use std::ops::Range;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -10,19 +9,12 @@ use crate::admin::OperatorSet;
 use crate::bank::Label;
 use crate::cluster_update::ClusterUpdate;
 use crate::hash::{Digest, hash_value};
-use crate::ids::Timestamp;
 use crate::keys::PublicKey;
 use crate::money::Money;
 
 /// Version 2 adds the nonce. A cluster keeps its version, since its id covers it.
 pub const CLUSTER_FORMAT_VERSION: u32 = 2;
 pub const DEFAULT_ID_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
-
-/// For this long after a cluster file was assembled, nodes without data may found its ledger.
-pub const FOUNDING_PERIOD: Duration = Duration::from_secs(30 * 24 * 60 * 60);
-
-/// The years 2026 to 2999, in seconds. A nonce that starts with another number has no date.
-const NONCE_TIMES_S: Range<u64> = 1_767_225_600..32_503_680_000;
 
 /// The encoding is the genesis content of version 1: everything but the nonce, the addresses and the
 /// updates.
@@ -97,24 +89,13 @@ impl ClusterSpec {
         }
     }
 
-    /// Returns the same genesis under a cluster id that no other cluster has. The nonce starts with the
-    /// current time, which programs that do not know this take as random.
+    /// Returns the same genesis under a cluster id that no other cluster has.
     pub fn with_random_nonce(self) -> Self {
-        let mut nonce: [u8; 32] = rand::random();
-        let time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        nonce[..8].copy_from_slice(&time_s.to_be_bytes());
         Self {
             format_version: CLUSTER_FORMAT_VERSION,
-            nonce: Some(Digest(nonce)),
+            nonce: Some(Digest(rand::random())),
             ..self
         }
-    }
-
-    /// Returns the end of the [`FOUNDING_PERIOD`], if the nonce has a date.
-    pub fn get_founding_deadline(&self) -> Option<Timestamp> {
-        let time_s = u64::from_be_bytes(*self.nonce?.0.first_chunk()?);
-        (NONCE_TIMES_S.contains(&time_s))
-            .then(|| Timestamp(time_s * 1000).saturating_add(FOUNDING_PERIOD))
     }
 
     /// The updates up to the first one without a receipt, and the rest. The first `accepted_count`

@@ -5,6 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::hash::Digest;
 use crate::ids::{Height, NodeId};
 
 /// The limit on the problems in one status.
@@ -76,11 +77,21 @@ pub enum Problem {
          damage yet; wait for the scrub, whose rate is storage.scrub_mib_per_s"
     )]
     UncheckedHistory,
+    #[error(
+        "this node has never voted, and waits for f+1 nodes that have the ledger or for a founding; \
+         for a new cluster the operators run `dimora cluster found`, but never for one that has run"
+    )]
+    AwaitingFounding { nonce: Digest },
+    #[error(
+        "this node has never voted and knows that the ledger exists, so it waits for f+1 nodes that \
+         run on their own data"
+    )]
+    AwaitingLedger,
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 9] = [
+    pub const KINDS: [&str; 11] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
@@ -90,6 +101,8 @@ impl Problem {
         "damaged_log",
         "damaged_id_log",
         "unexecuted_update",
+        "awaiting_founding",
+        "awaiting_ledger",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
@@ -115,6 +128,8 @@ impl Problem {
             Self::DamagedIdLog => "damaged_id_log",
             Self::UnexecutedUpdate { .. } => "unexecuted_update",
             Self::UncheckedHistory => "unchecked_history",
+            Self::AwaitingFounding { .. } => "awaiting_founding",
+            Self::AwaitingLedger => "awaiting_ledger",
         }
     }
 }

@@ -7,6 +7,7 @@ mod cluster;
 mod duration;
 mod exit;
 mod files;
+mod founding;
 mod gateway;
 mod keygen;
 mod local;
@@ -84,9 +85,12 @@ enum Command {
     #[command(subcommand, after_help = admin::EXAMPLE)]
     Admin(admin::Command),
     Keygen(keygen::Command),
-    /// Assemble and inspect a cluster file
+    /// Assemble and inspect a cluster file, and found its ledger
     #[command(subcommand, after_help = cluster::INIT_EXAMPLE)]
     Cluster(cluster::Command),
+    /// Found a ledger under the signatures of operators whose keys are offline
+    #[command(subcommand, after_help = founding::EXAMPLE)]
+    Founding(founding::Command),
     /// Configure and run one node
     #[command(subcommand, after_help = node::RUN_EXAMPLE)]
     Node(node::Command),
@@ -110,6 +114,7 @@ impl Command {
             Self::Admin(command) => command.run(output).await,
             Self::Keygen(command) => command.run(output),
             Self::Cluster(command) => command.run(output).await,
+            Self::Founding(command) => command.run(output).await,
             Self::Node(command) => command.run(output).await,
         }
     }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write as _};
 
 pub use dimora_gateway::time::format_time;
-use dimora_types::{BankId, ClusterFile};
+use dimora_types::{BankId, ClusterFile, NodeId};
 use serde::Serialize;
 
 /// The reader of standard output has gone, as after `| head`.
@@ -52,4 +52,10 @@ pub fn format_bank(cluster: &ClusterFile, bank: BankId) -> String {
         .get_bank(bank)
         .map(|bank| bank.name.to_string());
     name.unwrap_or_else(|| format!("#{bank}"))
+}
+
+/// Returns the indexes, separated by commas.
+pub fn format_nodes(nodes: &[NodeId]) -> String {
+    let indexes: Vec<_> = nodes.iter().map(ToString::to_string).collect();
+    indexes.join(", ")
 }

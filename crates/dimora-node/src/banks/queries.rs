@@ -158,6 +158,13 @@ impl QuerySession {
             NodeQuery::HistoryStatus => {
                 Ok(Some(Answer::Status(context.build_history_status().into())))
             }
+            NodeQuery::FoundingState => {
+                Ok(Some(Answer::FoundingState(context.get_founding_state())))
+            }
+            NodeQuery::Found(founding) => {
+                let state = context.accept_founding(&founding)?;
+                Ok(Some(Answer::FoundingState(state)))
+            }
             NodeQuery::Handover => {
                 if owner != Some(Submitter::Node(context.node)) {
                     return Err(Refusal::NotAuthorized);

@@ -1,6 +1,6 @@
 //! The answer to the first question about a ledger: do payments flow?
 
-use dimora_types::{ReplicaStatus, Role};
+use dimora_types::{Problem, ReplicaStatus, Role};
 use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -32,6 +32,16 @@ impl Health {
             quorum,
             ..
         } = status;
+        let is_waiting = |problem: &Problem| {
+            matches!(
+                problem,
+                Problem::AwaitingFounding { .. } | Problem::AwaitingLedger
+            )
+        };
+        if voting_node_count < quorum && status.problems.iter().any(is_waiting) {
+            let detail = "It has never voted, and waits for the ledger or its founding.".to_owned();
+            return create(HealthState::NoQuorum, "This node has no ledger", detail);
+        }
         if voting_node_count < quorum {
             let detail =
                 format!("It reaches {voting_node_count} voting nodes, and needs {quorum}.");

@@ -246,6 +246,7 @@ impl Context {
         let is_available = self.check_availability().is_ok();
         let service = &self.metrics.service;
         service.complete_status(&mut status, is_available, Instant::now());
+        status.problems.extend(self.find_founding_problem());
         // A node that catches up replays key changes that the proven updates have finished.
         let proven = self.updates.borrow().cluster.directory().clone();
         let directory = std::cmp::max_by_key(proven, self.directory.read().clone(), |it| {

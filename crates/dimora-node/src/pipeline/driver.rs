@@ -55,6 +55,7 @@ impl Driver {
             let now = self.clock.read();
             let has_status_changed = self.route_effects(now)?;
             if has_status_changed || now.uptime >= status_deadline {
+                (self.context.founding).set_waiting(self.core.is_awaiting_founding());
                 self.context
                     .status
                     .send_replace(Arc::new(self.core.get_status(now)));

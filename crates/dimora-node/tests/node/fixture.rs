@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
+use dimora_client::{Client, ClientConfig, ClusterContext, FoundingRound, read_wall_clock};
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_node::{Hooks, Node, NodeConfig};
 use dimora_transport::{
@@ -86,6 +86,7 @@ impl Cluster {
         for index in 0..NODE_COUNT {
             cluster.start_node_with(index, |config, hooks| customize(index, config, hooks));
         }
+        cluster.found_ledger().await;
         cluster.wait_until_ready().await;
         cluster
     }
@@ -134,6 +135,22 @@ impl Cluster {
 
     pub fn get_node(&self, index: u8) -> &Node {
         &self.nodes[&index]
+    }
+
+    /// Returns a round that asks only the running nodes.
+    pub fn create_founding_round(&self) -> FoundingRound {
+        let mut round = FoundingRound::new(self.spec.file.clone()).unwrap();
+        round.client_config.connector = self.addresses.clone();
+        round.ignored_nodes = (0..NODE_COUNT)
+            .filter(|index| !self.nodes.contains_key(index))
+            .map(NodeId)
+            .collect();
+        round
+    }
+
+    pub async fn found_ledger(&self) {
+        let round = self.create_founding_round();
+        round.found_ledger(&get_operator_keys()).await.unwrap();
     }
 
     /// Waits until every running node votes and sees all the others vote. A node without its journal
@@ -229,6 +246,11 @@ impl Cluster {
         self.spec
             .sign_request(Submitter::Bank(BankId(payer)), &operation)
     }
+}
+
+/// Returns as many keys as a founding or a command needs.
+pub fn get_operator_keys() -> [SecretKey; 2] {
+    [0, 1].map(|index| derive_test_key(Submitter::Operator(index)))
 }
 
 pub fn get_node_key(index: u8) -> SecretKey {

@@ -92,6 +92,7 @@ async fn node_key_change_is_not_ordered_while_a_link_between_two_others_is_broke
             }
         });
     }
+    cluster.found_ledger().await;
     wait_until("node 0 sees all nodes vote", async || {
         cluster.get_node(0).get_status().voting_node_count == 4
     })

@@ -8,6 +8,7 @@ mod fair_shares;
 mod faulty_disk;
 mod figures;
 mod fixture;
+mod founding;
 mod key_changes;
 mod late_replies;
 mod lost_updates;

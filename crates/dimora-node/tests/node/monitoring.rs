@@ -55,6 +55,7 @@ async fn node_without_a_quorum_is_healthy_but_not_ready() {
     assert_eq!(read_metric(&cluster, 0, "dimora_ready").await, 0.0);
 
     (1..4).for_each(|index| cluster.start_node(index));
+    cluster.found_ledger().await;
     cluster.wait_until_ready().await;
     assert_eq!(fetch_path(&cluster, 0, "/readyz").await.0, 200);
 }

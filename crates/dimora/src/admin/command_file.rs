@@ -1,9 +1,10 @@
 //! The JSON file in which a command collects its signatures.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use dimora_types::{ClusterFile, Digest, SignedCommand};
+use dimora_types::{ClusterFile, Digest, PublicKey, SignedCommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -21,6 +22,25 @@ struct CommandFile {
     command: SignedCommand,
 }
 
+/// Checks the `format_version` and the `cluster_id` of a file that operators sign.
+pub fn check_file_header(
+    format_version: u32,
+    expected_version: u32,
+    cluster_id: &Digest,
+    cluster: &ClusterFile,
+) -> Result<()> {
+    ensure!(
+        format_version == expected_version,
+        "format_version is {format_version}, and this program reads {expected_version}"
+    );
+    let expected_id = cluster.cluster_id();
+    ensure!(
+        cluster_id == expected_id,
+        "it is for cluster {cluster_id}, not for cluster {expected_id}"
+    );
+    Ok(())
+}
+
 pub fn read_command_file(path: &Path, cluster: &ClusterFile) -> Result<SignedCommand> {
     let parse = |text: &str| {
         let CommandFile {
@@ -28,16 +48,8 @@ pub fn read_command_file(path: &Path, cluster: &ClusterFile) -> Result<SignedCom
             cluster_id,
             command,
         } = serde_json::from_str(text)?;
-        ensure!(
-            format_version == COMMAND_FORMAT_VERSION,
-            "format_version is {format_version}, and this program reads {COMMAND_FORMAT_VERSION}"
-        );
-        let expected = cluster.cluster_id();
-        ensure!(
-            cluster_id == *expected,
-            "it is for cluster {cluster_id}, not for cluster {expected}"
-        );
-        Ok(command)
+        check_file_header(format_version, COMMAND_FORMAT_VERSION, &cluster_id, cluster)?;
+        anyhow::Ok(command)
     };
     parse(&read_text_file(path, "command file")?)
         .with_context(|| format!("invalid command file {}", path.display()))
@@ -67,15 +79,18 @@ pub fn print_command(command: &SignedCommand, cluster: &ClusterFile, output: Out
         "signers": signers,
         "threshold": threshold,
     });
-    let signer_lines: String = signers
-        .iter()
-        .map(|key| format!("\n            {key}"))
-        .collect();
     let text = format!(
-        "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\nDigest      {digest}\n\
-         Signatures  {} valid, {threshold} required{signer_lines}",
+        "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\nDigest      {digest}\n{}",
         cluster.spec().name,
-        signers.len(),
+        format_signers(&signers, threshold),
     );
     output.print(&report, text)
+}
+
+pub fn format_signers(signers: &BTreeSet<PublicKey>, threshold: u8) -> String {
+    let key_lines: String = (signers.iter())
+        .map(|key| format!("\n            {key}"))
+        .collect();
+    let valid_count = signers.len();
+    format!("Signatures  {valid_count} valid, {threshold} required{key_lines}")
 }

@@ -17,6 +17,7 @@ use serde_json::json;
 
 use self::action::ActionOptions;
 pub use self::action::describe_action;
+pub use self::command_file::{check_file_header, format_signers};
 use self::command_file::{encode_command_file, print_command, read_command_file};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, read_key_file};

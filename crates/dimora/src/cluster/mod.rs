@@ -1,4 +1,4 @@
-//! `dimora cluster`: assembles the cluster file, describes it and brings it up to date.
+//! `dimora cluster`: assembles the cluster file, founds its ledger, describes it and brings it up to date.
 
 mod init;
 mod store;
@@ -16,6 +16,7 @@ pub use self::init::{INIT_EXAMPLE, read_public_key};
 pub use self::store::{follow_cluster_file, store_updates};
 use crate::duration::format_duration;
 use crate::exit::{CommandResult, ExitStatus};
+use crate::founding::{FOUND_EXAMPLE, FoundOptions};
 use crate::options::{ClusterOptions, parse_duration};
 use crate::output::{Output, print_diagnostic};
 use crate::status::create_observer;
@@ -25,6 +26,9 @@ pub enum Command {
     /// Assemble a cluster file from public keys
     #[command(after_help = INIT_EXAMPLE)]
     Init(init::InitOptions),
+    /// Start the ledger of a new cluster with the operators' keys; it waits for the nodes
+    #[command(after_help = FOUND_EXAMPLE)]
+    Found(FoundOptions),
     /// Check a cluster file, and print its id and last update, which every member should compare
     #[command(after_help = "Example:\n  dimora cluster show --cluster cluster.toml")]
     Show(ClusterOptions),
@@ -46,6 +50,7 @@ impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         let cluster = match self {
             Self::Init(options) => options.create_cluster_file()?,
+            Self::Found(options) => return options.found_ledger(output).await,
             Self::Show(options) => options.load()?,
             Self::Update(options) => options.update_cluster_file().await?,
         };

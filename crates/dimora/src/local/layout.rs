@@ -39,6 +39,10 @@ impl Layout {
         self.0.join(format!("banks/bank-{number}.key"))
     }
 
+    pub fn list_operator_key_paths(&self) -> impl Iterator<Item = PathBuf> {
+        (1..=3).map(|number| self.0.join(format!("operators/operator-{number}.key")))
+    }
+
     pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
         self.0.join(format!("node-{node}"))
     }
@@ -91,8 +95,7 @@ impl Layout {
         let banks = (1..=options.banks.unwrap_or(DEFAULT_BANK_COUNT))
             .map(|number| build_bank(number, generate_key(self.get_bank_key_path(number))))
             .collect::<Result<_>>()?;
-        let operator_keys = (1..=3)
-            .map(|number| generate_key(self.0.join(format!("operators/operator-{number}.key"))));
+        let operator_keys = self.list_operator_key_paths().map(generate_key);
         let operators = OperatorSet {
             threshold: 2,
             keys: operator_keys.collect(),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_client::{Client, ClientConfig, ClusterContext, FoundingRound};
 use dimora_types::{ClusterFile, NodeId, Query, Role};
 use rustix::process::Signal;
 use serde_json::json;
@@ -19,6 +19,7 @@ use self::layout::Layout;
 use self::process::NodeProcess;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{read_cluster_file, read_key_file};
+use crate::founding::convert_error;
 use crate::output::{Output, print_diagnostic};
 use crate::status::{StatusReport, create_observer, fetch_status};
 
@@ -114,7 +115,7 @@ async fn start_cluster(options: &StartOptions, output: Output) -> Result<()> {
     output.print(&report, text)
 }
 
-/// Starts the nodes that are down, adding them to `children`, and waits for a receipt.
+/// Starts the nodes that are down, adding them to `children`, founds a new ledger, and waits for a receipt.
 async fn start_nodes(
     layout: &Layout,
     cluster: &ClusterFile,
@@ -142,6 +143,9 @@ async fn start_nodes(
                 None => children.extend(process.spawn_if_down()?.map(|child| (node, child))),
             }
         }
+        if status.can_be_founded() {
+            found_ledger(layout, cluster).await?;
+        }
         if status.has_quorum {
             let quorum_age = quorum_since.get_or_insert_with(Instant::now).elapsed();
             if (status.is_complete() || quorum_age >= STRAGGLER_TIMEOUT)
@@ -156,6 +160,15 @@ async fn start_nodes(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+async fn found_ledger(layout: &Layout, cluster: &ClusterFile) -> Result<()> {
+    let keys = (layout.list_operator_key_paths())
+        .map(|path| read_key_file(&path))
+        .collect::<Result<Vec<_>>>()?;
+    let round = FoundingRound::new(cluster.clone()).map_err(convert_error)?;
+    round.found_ledger(&keys).await.map_err(convert_error)?;
+    Ok(())
 }
 
 /// Returns true if the cluster answers an ordered read.

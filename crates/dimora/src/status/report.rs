@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use dimora_client::NodeFailure;
 use dimora_types::{
-    ClusterFile, Height, InstanceId, InstanceView, NodeId, ReplicaStatus, Role, ServiceStatus,
-    TransferRates, View,
+    ClusterFile, Digest, Height, InstanceId, InstanceView, NodeId, Problem, ReplicaStatus, Role,
+    ServiceStatus, TransferRates, View,
 };
 use serde::Serialize;
 
@@ -77,6 +77,8 @@ pub struct NodeReport {
     pub is_behind: bool,
     /// The lanes that the node does not ack yet after a loss of data.
     pub recovering_lanes: Vec<NodeId>,
+    /// Set while the node waits for a founding, which must list this value.
+    pub founding_nonce: Option<Digest>,
     #[serde(flatten)]
     pub service: Option<ServiceStatus>,
 }
@@ -105,6 +107,17 @@ impl StatusReport {
             && self.voting_node_count == self.nodes.len()
             && !(self.problems.iter()).any(|problem| problem.kind == "block_unavailable")
             && (self.nodes.iter()).all(|node| node.is_voting && node.recovering_lanes.is_empty())
+    }
+
+    /// Returns true if every node answers, none has a block or has lost data, and too few vote for the
+    /// others to join without a founding.
+    pub fn can_be_founded(&self) -> bool {
+        let is_founded =
+            |node: &&NodeReport| node.role == Some(Role::Voting) && node.block_height == Some(0);
+        let founded_count = self.nodes.iter().filter(is_founded).count();
+        let waiting_nodes = (self.nodes.iter()).filter(|node| node.founding_nonce.is_some());
+        let waiting_count = waiting_nodes.count();
+        founded_count + waiting_count == self.nodes.len() && waiting_count >= self.quorum
     }
 
     /// Returns false while a node fetches or rebuilds old data, as after a restore from a snapshot, or
@@ -247,22 +260,36 @@ fn build_node_report(
         behind_blocks,
         is_behind,
         recovering_lanes: status.map_or(Vec::new(), |it| it.recovering_lanes.clone()),
+        founding_nonce: status.and_then(find_founding_nonce),
         service: service.cloned(),
     }
 }
 
-/// Merges the reports of one kind about one node.
+fn find_founding_nonce(status: &ReplicaStatus) -> Option<Digest> {
+    status.problems.iter().find_map(|problem| match problem {
+        Problem::AwaitingFounding { nonce } => Some(*nonce),
+        _ => None,
+    })
+}
+
+/// Merges the reports of one kind about one node, and those of nodes that wait for the same event.
 fn list_problems(answers: &[Answer]) -> Vec<ProblemReport> {
     let mut reports = BTreeMap::new();
     for (reporter, answer) in (0..).map(NodeId).zip(answers) {
         let problems = answer.iter().flat_map(|status| &status.problems);
         for problem in problems.take(MAX_NODE_PROBLEM_COUNT) {
-            let key = (problem.kind(), problem.named_node().unwrap_or(reporter));
-            let report = reports.entry(key).or_insert_with(|| ProblemReport {
-                kind: problem.kind(),
-                message: problem.to_string(),
-                reporters: Vec::new(),
-            });
+            let subject = match problem {
+                Problem::AwaitingFounding { .. } | Problem::AwaitingLedger => None,
+                _ => Some(problem.named_node().unwrap_or(reporter)),
+            };
+            let report =
+                reports
+                    .entry((problem.kind(), subject))
+                    .or_insert_with(|| ProblemReport {
+                        kind: problem.kind(),
+                        message: problem.to_string(),
+                        reporters: Vec::new(),
+                    });
             report.reporters.push(reporter);
             report.reporters.dedup();
         }

@@ -6,6 +6,7 @@ use dimora_types::{Role, TransferRates};
 
 use super::claims::LedgerState;
 use super::report::{BankReport, InstanceReport, NodeReport, StatusReport};
+use crate::output::format_nodes;
 
 impl StatusReport {
     /// Returns one sentence on whether payments flow.
@@ -19,6 +20,9 @@ impl StatusReport {
         let recovering_count = (self.nodes.iter())
             .filter(|node| node.role == Some(Role::Recovering))
             .count();
+        let waiting_count = (self.nodes.iter())
+            .filter(|node| node.founding_nonce.is_some())
+            .count();
         match self.state {
             LedgerState::Flowing => "payments flow".to_owned(),
             LedgerState::Delayed => "payments are delayed".to_owned(),
@@ -30,6 +34,16 @@ impl StatusReport {
                  until {quorum} nodes run on their own current data; check their data_directory \
                  and their mounts, and keep every old disk"
             ),
+            // Every node that answers must agree, since one that has the ledger forbids a founding.
+            LedgerState::NoQuorum | LedgerState::Unknown
+                if waiting_count > 0 && waiting_count == *reached_node_count =>
+            {
+                format!(
+                    "not founded: {waiting_count} nodes answer, and none has a ledger; if the cluster \
+                     is new, the operators run `dimora cluster found` with at least {quorum} nodes; if \
+                     it has run before, do not found it, but start the nodes on their own data"
+                )
+            }
             LedgerState::NoQuorum => {
                 format!("no quorum: {voting_node_count} nodes are voting, and {quorum} must be")
             }
@@ -53,12 +67,11 @@ impl StatusReport {
             }
         }
         for problem in &self.problems {
-            let nodes: Vec<_> = problem.reporters.iter().map(ToString::to_string).collect();
             writeln!(
                 formatter,
                 "Problem   {} (reported by node {})",
                 problem.message,
-                nodes.join(", ")
+                format_nodes(&problem.reporters)
             )?;
         }
         if let Some(TransferRates {
@@ -201,6 +214,9 @@ impl fmt::Display for NodeReport {
 impl NodeReport {
     fn describe_state(&self) -> String {
         let error = self.error.as_deref().unwrap_or("");
+        if let Some(nonce) = self.founding_nonce {
+            return format!("waits for the ledger or a founding, nonce {nonce}");
+        }
         let role = match self.role {
             None if self.is_seen_voting => {
                 return format!("votes, but does not answer this machine: {error}");
@@ -220,8 +236,7 @@ impl NodeReport {
             text += ", not in a quorum";
         }
         if self.is_voting && !self.unheard_nodes.is_empty() {
-            let nodes: Vec<_> = self.unheard_nodes.iter().map(ToString::to_string).collect();
-            text += &format!(", does not hear node {}", nodes.join(", "));
+            text += &format!(", does not hear node {}", format_nodes(&self.unheard_nodes));
         }
         if !self.recovering_lanes.is_empty() {
             text += &format!(", {} lanes recovering", self.recovering_lanes.len());

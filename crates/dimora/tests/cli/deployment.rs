@@ -1,4 +1,4 @@
-//! The steps of the operator's guide: `keygen`, `cluster init`, `node init` and `node run`.
+//! The steps of the operator's guide: `keygen`, `cluster init`, `node init`, `node run` and `cluster found`.
 
 use std::os::unix::fs::PermissionsExt as _;
 use std::process::{Child, Stdio};
@@ -89,6 +89,9 @@ fn owners_deploy_a_cluster_from_public_keys() {
                 .unwrap(),
         )
     });
+    fixture
+        .run("cluster found --cluster cluster.toml --key operator.key")
+        .expect_code(0);
     fixture
         .run("status --cluster cluster.toml --wait 60s")
         .expect_code(0);

@@ -4,13 +4,11 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::process::{Child, Stdio};
-use std::time::UNIX_EPOCH;
-
-use dimora_client::read_wall_clock;
-use dimora_types::ClusterSpec;
+use std::time::Duration;
 
 use crate::admin::execute_command;
 use crate::fixture::{Fixture, wait_until};
+use crate::founding::{found_ledger, reinstall_nodes, wait_for_problem};
 
 /// `local start` would wait for a receipt, which a stalled ledger does not give.
 pub struct NodeProcess(Child);
@@ -38,20 +36,24 @@ fn rename_directory(cluster: &Fixture, node: usize, source: &str, target: &str) 
     fs::rename(source, target).unwrap();
 }
 
-fn send_transfer(cluster: &Fixture) {
+pub fn send_transfer(cluster: &Fixture) {
     cluster
         .run_as_bank(1, "transfer send --to bank-2 --amount 1 --timeout 60s")
         .expect_code(0);
+}
+
+fn wait_for_blocks(cluster: &Fixture) {
+    wait_until("every node has executed a block", || {
+        let status = cluster.get_status();
+        (0..4).all(|node| status["nodes"][node]["block_height"].as_u64() > Some(0))
+    });
 }
 
 /// Returns a stopped cluster with one transfer, in which three nodes have lost their data directories.
 fn lose_directories() -> Fixture {
     let cluster = Fixture::start_cluster(4);
     send_transfer(&cluster);
-    wait_until("every node has executed a block", || {
-        let status = cluster.get_status();
-        (0..4).all(|node| status["nodes"][node]["block_height"].as_u64() > Some(0))
-    });
+    wait_for_blocks(&cluster);
     cluster.run("local stop --dir .").expect_code(0);
     (0..3).for_each(|node| rename_directory(&cluster, node, "data", "data.old"));
     cluster
@@ -71,55 +73,22 @@ fn wait_for_roles(cluster: &Fixture) -> Vec<serde_json::Value> {
     roles
 }
 
-/// Reinstalls three nodes from a founding cluster file that was assembled `age_days` ago.
-fn reinstall_nodes(cluster: &Fixture, age_days: u64) -> Vec<NodeProcess> {
-    let text = cluster.read_file("cluster.toml");
-    let mut spec: ClusterSpec = toml::from_str(&text).unwrap();
-    let time_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - age_days * 24 * 60 * 60;
-    spec.nonce.as_mut().unwrap().0[..8].copy_from_slice(&time_s.to_be_bytes());
-    cluster.write_file("cluster.toml", &toml::to_string(&spec).unwrap());
-    for node in 0..3 {
-        fs::remove_dir_all(cluster.get_path(&format!("node-{node}/data"))).unwrap();
-        let _ = fs::remove_file(cluster.get_path(&format!("node-{node}/node.started")));
-    }
-    start_nodes(cluster, 0..3)
-}
-
-/// The file of 29 days is the control.
 #[test]
-fn quorum_of_reinstalled_nodes_starts_no_second_ledger_after_the_founding_period() {
-    let cluster = Fixture::start_cluster(4);
-    cluster.run("local stop --dir .").expect_code(0);
-    let spec: ClusterSpec = toml::from_str(&cluster.read_file("cluster.toml")).unwrap();
-    assert!(spec.get_founding_deadline() > Some(read_wall_clock()));
-
-    let processes = reinstall_nodes(&cluster, 29);
-    assert_eq!(wait_for_roles(&cluster), ["voting"; 3]);
-    drop(processes);
-
-    let _processes = reinstall_nodes(&cluster, 31);
-    wait_until("the nodes answer", || {
-        cluster.get_status()["reached_node_count"] == 3
-    });
-    // Founders vote after 0.75 s.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert_eq!(cluster.get_status()["voting_node_count"], 0);
-}
-
-/// Known issue: within the founding period, nothing is left that tells these starts from the founding.
-#[test]
-#[should_panic(expected = "reinstalled nodes vote on a second ledger")]
 fn quorum_of_reinstalled_nodes_starts_no_second_ledger() {
-    let cluster = lose_directories();
-    for node in 0..3 {
-        fs::remove_file(cluster.get_path(&format!("node-{node}/node.started"))).unwrap();
-    }
+    let cluster = Fixture::start_cluster(4);
+    send_transfer(&cluster);
+    wait_for_blocks(&cluster);
+    cluster.run("local stop --dir .").expect_code(0);
+    reinstall_nodes(&cluster, 0..3);
     let _processes = start_nodes(&cluster, 0..3);
-    let roles = wait_for_roles(&cluster);
-    assert_eq!(
-        roles, ["recovering"; 3],
-        "reinstalled nodes vote on a second ledger"
-    );
+    wait_for_problem(&cluster, "awaiting_founding", 3);
+    // Founders vote after 0.75 s.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(cluster.get_status()["voting_node_count"], 0);
+
+    let _last_process = start_nodes(&cluster, 3..4);
+    assert_eq!(wait_for_roles(&cluster), ["recovering"; 3]);
+    found_ledger(&cluster).expect_error(1, "node 3 holds block");
 }
 
 #[test]
@@ -127,6 +96,7 @@ fn quorum_of_empty_directories_starts_no_second_ledger() {
     let cluster = lose_directories();
     let processes = start_nodes(&cluster, 0..3);
     assert_eq!(wait_for_roles(&cluster), ["recovering"; 3]);
+    found_ledger(&cluster).expect_error(1, "node 0 has voted before");
 
     drop(processes);
     for node in 0..3 {
@@ -162,48 +132,6 @@ fn empty_marker_starts_no_second_ledger() {
     }
     let _processes = start_nodes(&cluster, 0..3);
     assert_eq!(wait_for_roles(&cluster), ["recovering"; 3]);
-}
-
-/// An update shows that the ledger has started, but not that this node has taken part.
-#[test]
-fn founder_with_an_updated_cluster_file_waits_for_a_block_and_then_completes_a_quorum() {
-    let cluster = Fixture::start_cluster(4);
-    cluster.run("local stop --dir .").expect_code(0);
-    for node in 0..4 {
-        fs::remove_dir_all(cluster.get_path(&format!("node-{node}/data"))).unwrap();
-        let _ = fs::remove_file(cluster.get_path(&format!("node-{node}/node.started")));
-    }
-    let mut processes = start_nodes(&cluster, 0..3);
-    wait_until("the ledger starts", || {
-        cluster.get_status()["state"] == "flowing"
-    });
-    execute_command(&cluster, "suspend-bank --bank bank-3").expect_code(0);
-    let update = "cluster update --cluster cluster.toml";
-    wait_until("the cluster file has the update", || {
-        cluster.run(update).code == 0 && cluster.read_file("cluster.toml").contains("[[update]]")
-    });
-    processes.pop();
-    processes.extend(start_nodes(&cluster, 3..4));
-    wait_until("node 3 votes", || {
-        cluster.get_status()["nodes"][3]["role"] == "voting"
-    });
-    send_transfer(&cluster);
-
-    processes.clear();
-    for node in [0, 1, 3] {
-        rename_directory(&cluster, node, "data", "data.old");
-        let _ = fs::remove_file(cluster.get_path(&format!("node-{node}/node.started")));
-    }
-    let _processes = start_nodes(&cluster, [0, 1, 3]);
-    wait_until("the nodes answer", || {
-        let status = cluster.get_status();
-        [0, 1, 3]
-            .iter()
-            .all(|node| status["nodes"][node]["role"].is_string())
-    });
-    // Without the update they vote after 0.75 s.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert_eq!(cluster.get_status()["voting_node_count"], 0);
 }
 
 /// Returns a stopped cluster with two transfers, and a backup with only the first.

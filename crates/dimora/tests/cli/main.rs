@@ -7,6 +7,7 @@ mod deployment;
 mod example_client;
 mod fixture;
 mod format_1;
+mod founding;
 mod gateway;
 mod gateway_answers;
 mod gateway_fixture;

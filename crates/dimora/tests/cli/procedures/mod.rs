@@ -74,7 +74,8 @@ fn found_cluster(site: &Site) {
     for owner in owners {
         runner.run_block(owner, FOUNDING, 4);
     }
-    runner.run_block(&owners[0], FOUNDING, 5);
+    site.found_ledger();
+    runner.run_block(&owners[0], FOUNDING, 8);
 }
 
 fn wait_until_first_segment_is_removed(site: &Site, nodes: &[usize]) {

@@ -110,6 +110,27 @@ impl Site {
         }
     }
 
+    /// An interruption reboots node 0, whose nonce in the file is then outdated.
+    pub fn found_ledger(&self) {
+        const FILE: &str = "founding.json";
+        let (runner, node_machine) = (&self.runner, &self.owners[0]);
+        runner.run_remote_block(&self.ann, node_machine, FOUNDING, 5);
+        for (signer, key, receiver) in self.list_signers() {
+            signer.set_variable("KEY", key);
+            runner.run_remote_block(signer, node_machine, FOUNDING, 6);
+            signer.send_file(FILE, receiver, FILE);
+        }
+        runner.run_remote_block(&self.ann, node_machine, FOUNDING, 7);
+    }
+
+    /// Returns each signer's machine and key file, and the machine to which the signed file goes.
+    fn list_signers(&self) -> [(&Machine, &str, &Machine); 2] {
+        [
+            (&self.ann, "ann.key", &self.ben),
+            (&self.ben, "ben.key", &self.ann),
+        ]
+    }
+
     pub fn get_status(&self) -> Value {
         let status = self
             .ann
@@ -120,18 +141,14 @@ impl Site {
     /// Takes the next number, runs `creation`, and signs and submits the command. An interruption
     /// reboots the machine of `node`. Returns the command's block.
     pub fn execute_command(&self, creation: &str, node: usize) -> u64 {
-        let (
-            Self {
-                runner, ann, ben, ..
-            },
-            node_machine,
-        ) = (self, &self.owners[node]);
+        let Self { runner, ann, .. } = self;
+        let node_machine = &self.owners[node];
         let sequence = runner.run_remote_block(ann, node_machine, COMMAND, 0);
         let file = format!("{}.json", sequence.trim());
         ann.set_variable("N", sequence.trim());
         ann.set_variable("NODE", node);
         runner.run_step(ann, node_machine, creation);
-        for (signer, key, receiver) in [(ann, "ann.key", ben), (ben, "ben.key", ann)] {
+        for (signer, key, receiver) in self.list_signers() {
             signer.set_variable("N", sequence.trim());
             signer.set_variable("KEY", key);
             runner.run_remote_block(signer, node_machine, COMMAND, 2);
