@@ -63,12 +63,22 @@ class BrowserTestCase(unittest.TestCase):
         cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         expect.set_options(timeout=TIMEOUT_MS)
 
-    @classmethod
-    def run_program(cls, command: str, expected_code: int = 0) -> str:
+    @staticmethod
+    def build_arguments(command: str) -> list[str]:
         program, *arguments = command.split()
         path = Path(os.environ.get("DIMORA_BIN", "target/debug"), program).resolve()
+        return [str(path), *arguments]
+
+    @classmethod
+    def start_program(cls, command: str) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            cls.build_arguments(command), cwd=cls.directory, stderr=subprocess.DEVNULL
+        )
+
+    @classmethod
+    def run_program(cls, command: str, expected_code: int = 0) -> str:
         result = subprocess.run(
-            [path, *arguments],
+            cls.build_arguments(command),
             cwd=cls.directory,
             capture_output=True,
             text=True,

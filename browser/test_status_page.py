@@ -95,7 +95,36 @@ class StatusPageTest(BrowserTestCase):
                 self.assertTrue(text.startswith("⚠"), text)
             for plot in ["#rate-plot", "#lag-plot"]:
                 page.wait_for_function(HAS_GAP_AT_END, arg=plot, timeout=TIMEOUT_MS)
+                expect(page.locator(f"{plot} rect.outage").last).to_be_visible()
+            expect(page.locator("#detail")).to_contain_text("It refuses writes")
             self.check_layout(page, "outage")
+
+    def test_failed_download_of_evidence_shows_its_cause(self) -> None:
+        page = self.open_status_page(PHONE)
+        entry = page.locator("details").nth(2)
+        entry.locator("summary").click()
+        with self.pause_nodes(*range(4, 13)):
+            entry.locator("a").click()
+            expect(entry.get_by_role("alert")).to_contain_text("fewer than f+1 nodes")
+            self.check_layout(page, "failed-download")
+        with page.expect_download(timeout=TIMEOUT_MS) as download:
+            entry.locator("a").click()
+        self.run_program(
+            f"dimora verify evidence {download.value.path()} --cluster cluster.toml"
+        )
+        expect(entry.get_by_role("alert")).to_have_count(0)
+
+    def test_starting_node_reports_no_fault_of_its_peers(self) -> None:
+        page = self.open_status_page(PHONE)
+        self.run_program("dimora local stop --dir .")
+        self.addCleanup(self.run_program, "dimora local start --dir .")
+        node = self.start_program(f"dimora node run --config node-{OBSERVER}/node.toml")
+        self.addCleanup(node.wait)
+        self.addCleanup(node.terminate)
+        expect(page.locator("#state")).to_contain_text("This node is starting")
+        expect(page.locator("#missing")).to_contain_text("reached 0 of its 12 peers")
+        self.assertNotIn("unresponsive", page.inner_text("body"))
+        self.check_layout(page, "starting")
 
     def test_stale_figures_are_dimmed_and_show_their_age(self) -> None:
         page = self.open_status_page(PHONE)

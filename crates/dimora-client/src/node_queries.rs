@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dimora_dispatch::NodeFailure;
 use dimora_types::{
     AccountEntry, Answer, Attestation, Evidence, HistoryRange, NodeId, NodeQuery, ReplicaStatus,
-    Signed, View,
+    Signed, Timestamp, View,
 };
 use tokio::sync::oneshot;
 
@@ -72,6 +72,24 @@ impl Client {
             .await?
         {
             Answer::Attestation(attestation) => Ok(attestation),
+            _ => Err(build_answer_failure()),
+        }
+    }
+
+    /// Returns the time of the first block after `view`, as `node` claims it.
+    ///
+    /// # Panics
+    /// If the cluster has no such node.
+    pub async fn get_takeover_time(
+        &self,
+        node: NodeId,
+        view: View,
+    ) -> Result<Timestamp, NodeFailure> {
+        match self
+            .query_node(node, NodeQuery::TakeoverTime { view })
+            .await?
+        {
+            Answer::TakeoverTime(time) => Ok(time),
             _ => Err(build_answer_failure()),
         }
     }

@@ -33,6 +33,7 @@ mod pipeline;
 mod process;
 mod socket;
 mod socket_budget;
+mod takeover;
 mod token_bucket;
 mod updates;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use dimora_types::{
     AccountEntry, BankId, Block, BlockCertificate, BlockHeader, ClusterFile, Currency, Evidence,
-    Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, RuleVersion, Timestamp, View,
+    Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, RuleVersion, SignedProposal, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -260,6 +260,14 @@ impl Reader {
             result => {
                 tolerate_damage(result.inspect_err(|it| self.log.report_read_error(height, it)))
             }
+        }
+    }
+
+    /// Like [`Self::read_block`], without reading the block's batches.
+    pub fn read_proposal(&self, height: Height) -> Result<Option<Arc<SignedProposal>>> {
+        match self.log.find_block(height) {
+            Err(StorageError::MissingBlock(_)) => Ok(None),
+            result => Ok(tolerate_damage(result)?.map(|block| block.record.proposal)),
         }
     }
 

@@ -94,6 +94,8 @@ pub enum NodeQuery {
     FoundingState,
     /// Open to any key: a signed founding. The answer is the [`FoundingState`] in which it arrived.
     Found(Founding),
+    /// Open to any key: the time of the first block after `view`.
+    TakeoverTime { view: View },
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -157,6 +159,7 @@ pub enum Answer {
         #[borsh(deserialize_with = "decode_list::<MAX_REQUEST_TRANSFER_COUNT, _>")] Vec<bool>,
     ),
     FoundingState(FoundingState),
+    TakeoverTime(Timestamp),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::Client;
-use dimora_types::{ClusterFile, Committee, Evidence, View};
+use dimora_types::{ClusterFile, Committee, Evidence, Timestamp, View};
 use dimora_watchdog::{EvidenceFile, Verdict, explain_verdict};
 use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
@@ -122,10 +122,11 @@ async fn print_history(options: &Options, count: u64, output: Output) -> Result<
             .map(|file| file.verdict);
         let [old_primary, new_primary] =
             [view, view.next()].map(|view| committee.get_master_primary(view));
-        let time = verdict
-            .as_ref()
-            .and_then(|verdict| verdict.time)
-            .map(format_time);
+        let time = match verdict.as_ref().and_then(|verdict| verdict.time) {
+            Some(time) => Some(time),
+            None => fetch_takeover_time(&client, view).await,
+        };
+        let time = time.map(format_time);
         let rule = verdict.as_ref().map(|verdict| verdict.rule.to_string());
         let banks = verdict.iter().flat_map(|verdict| &verdict.banks);
         let worst_bank = banks.map(|bank| format_bank(cluster, *bank)).next();
@@ -145,6 +146,24 @@ async fn print_history(options: &Options, count: u64, output: Output) -> Result<
         }));
     }
     output.print(&entries, lines.join("\n"))
+}
+
+/// Returns the time of the first block after `view`, if f+1 nodes hold that block and agree.
+async fn fetch_takeover_time(client: &Client, view: View) -> Option<Timestamp> {
+    let cluster = client.cluster();
+    let committee = cluster.committee();
+    let mut queries: FuturesUnordered<_> = (committee.nodes())
+        .map(|node| client.get_takeover_time(node, view))
+        .collect();
+    let mut times = Vec::new();
+    while let Some(result) = queries.next().await {
+        let Ok(time) = result else { continue };
+        times.push(time);
+        if times.iter().filter(|it| **it == time).count() >= committee.weak_quorum() {
+            return Some(time);
+        }
+    }
+    None
 }
 
 /// Returns a client and the master's current view.

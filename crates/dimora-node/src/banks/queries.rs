@@ -19,6 +19,7 @@ use super::member::Member;
 use super::outbox::Outbox;
 use super::quota::Quota;
 use crate::context::Context;
+use crate::takeover::find_takeover;
 
 /// The disk queries that may wait or run, for all registered keys and again for all others.
 const MAX_DISK_QUERY_COUNT: usize = 512;
@@ -250,6 +251,14 @@ impl QuerySession {
             }),
             NodeQuery::Attestation { view } => self.spawn_query(id, quota, async move {
                 service.attest_evidence(&member, view).await
+            }),
+            NodeQuery::TakeoverTime { view } => self.spawn_query(id, quota, async move {
+                let read = move |reader: &Reader| {
+                    Ok(find_takeover(reader, view)?.ok_or(Refusal::NotReady))
+                };
+                let takeover = service.disk.read(&member, read).await?;
+                service.context.check_agreement(takeover.height)?;
+                (takeover.time.map(Answer::TakeoverTime)).ok_or(Refusal::Pruned)
             }),
             NodeQuery::Evidence { first_view } => self.spawn_query(id, quota, async move {
                 let items =

@@ -32,27 +32,14 @@ impl Health {
             quorum,
             ..
         } = status;
-        let is_waiting = |problem: &Problem| {
-            matches!(
-                problem,
-                Problem::AwaitingFounding { .. } | Problem::AwaitingLedger
-            )
-        };
-        if voting_node_count < quorum && status.problems.iter().any(is_waiting) {
-            let detail = "It has never voted, and waits for the ledger or its founding.".to_owned();
-            return create(HealthState::NoQuorum, "This node has no ledger", detail);
-        }
         if voting_node_count < quorum {
-            let detail =
-                format!("It reaches {voting_node_count} voting nodes, and needs {quorum}.");
-            return create(
-                HealthState::NoQuorum,
-                "Payments are stopped on this node",
-                detail,
-            );
+            let (headline, detail) = explain_missing_quorum(status);
+            return create(HealthState::NoQuorum, headline, detail);
         }
         if status.role != Role::Voting {
-            let detail = "It does not vote yet, so banks use the other nodes.".to_owned();
+            let detail =
+                "It does not vote yet, so it refuses writes, and banks use the other nodes."
+                    .to_owned();
             return create(
                 HealthState::NotVoting,
                 "This node serves no payments",
@@ -93,5 +80,35 @@ impl Health {
             rate => format!("{rate} transfers settle per second."),
         };
         create(HealthState::Flowing, "Payments flow", detail)
+    }
+}
+
+/// Returns the headline and the detail. A node that is starting has not heard its peers yet, which says
+/// nothing about them.
+fn explain_missing_quorum(status: &ReplicaStatus) -> (&'static str, String) {
+    let ReplicaStatus {
+        voting_node_count,
+        quorum,
+        ..
+    } = status;
+    let has_never_voted = status.problems.iter().any(|problem| {
+        matches!(
+            problem,
+            Problem::AwaitingFounding { .. } | Problem::AwaitingLedger
+        )
+    });
+    if has_never_voted {
+        let detail = "It refuses writes until it gets the ledger from its peers, or a founding.";
+        ("This node has no ledger", detail.to_owned())
+    } else if status.role == Role::Starting {
+        let peer_count = quorum - 1;
+        let detail =
+            format!("It refuses writes until {peer_count} peers confirm that its disk is current.");
+        ("This node is starting", detail)
+    } else {
+        let detail = format!(
+            "It refuses writes: it reaches {voting_node_count} voting nodes, and needs {quorum}."
+        );
+        ("Payments are stopped on this node", detail)
     }
 }

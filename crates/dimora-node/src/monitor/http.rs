@@ -29,6 +29,8 @@ const PAGE_VIEW_COUNT: u64 = 16;
 /// The core publishes its status ten times a second.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
+const MISSING_EVIDENCE: &str = "this node holds no verified evidence for that view";
+
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 const PAGE: &str = concat!(
@@ -161,7 +163,7 @@ async fn get_evidence(State(state): State<HttpState>, Path(view): Path<u64>) -> 
         Some(file) => Json(file).into_response(),
         None => (
             StatusCode::SERVICE_UNAVAILABLE,
-            "fewer than f+1 nodes attest the evidence",
+            "fewer than f+1 nodes attest the evidence; try again once more nodes run",
         )
             .into_response(),
     }
@@ -185,7 +187,7 @@ impl HttpState {
             read(&self.monitor)
         };
         match tokio::task::spawn_blocking(read_with_permit).await {
-            Ok(Ok(value)) => value.ok_or((StatusCode::NOT_FOUND, String::new())),
+            Ok(Ok(value)) => value.ok_or((StatusCode::NOT_FOUND, MISSING_EVIDENCE.to_owned())),
             Ok(Err(error)) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
             Err(_) => Err((StatusCode::SERVICE_UNAVAILABLE, String::new())),
         }

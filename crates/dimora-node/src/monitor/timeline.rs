@@ -7,6 +7,8 @@ use std::time::Duration;
 use dimora_types::{InstanceMeasurement, ReplicaStatus, Timestamp, View};
 use serde::Serialize;
 
+use crate::context::check_availability;
+
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SAMPLE_COUNT: usize = 600;
 /// After a longer interval between samples the process has paused, and its rates cover that pause.
@@ -26,6 +28,8 @@ pub struct Sample {
     refused_per_s: u64,
     /// `None` while the node admits no request.
     max_wait_ms: Option<u64>,
+    /// True while the node does not vote in a quorum.
+    is_refusing_writes: bool,
 }
 
 #[derive(Default)]
@@ -55,6 +59,12 @@ impl Timeline {
             settled_per_s: rates.map(|it| it.settled_per_s),
             refused_per_s: service.map_or(0, |it| it.refused_per_s),
             max_wait_ms: service.and_then(|it| it.rates.map(|_| it.max_wait_ms)),
+            is_refusing_writes: check_availability(
+                status.role,
+                status.voting_node_count,
+                status.quorum,
+            )
+            .is_err(),
         });
     }
 

@@ -7,15 +7,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_storage::{Reader, StorageError};
+use dimora_storage::StorageError;
 use dimora_transport::{TransportError, UpdateSource};
-use dimora_types::{Committee, Evidence, Height, Timestamp, View, ViewEndKind};
+use dimora_types::{Committee, Evidence, Timestamp, View, ViewEndKind};
 use dimora_watchdog::{EvidenceFile, Verdict, explain_verdict, verify_evidence};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Monitor;
+use crate::takeover::find_takeover;
 
 /// The views that are kept in memory for the metrics and the plots.
 pub const RECENT_VIEW_COUNT: u64 = 64;
@@ -113,8 +114,8 @@ impl Monitor {
         };
         let (time, is_final) = match verdict.time {
             Some(time) => (Some(time), true),
-            None => match find_first_height_after(&self.reader, verdict.view)? {
-                Some(height) => (read_takeover_time(&self.reader, height)?, true),
+            None => match find_takeover(&self.reader, verdict.view)? {
+                Some(takeover) => (takeover.time, true),
                 None => (None, false),
             },
         };
@@ -126,35 +127,5 @@ impl Monitor {
             evidence,
             is_final,
         }))
-    }
-}
-
-/// Returns the first held block that was proposed in a later view than `view`, by binary search.
-fn find_first_height_after(reader: &Reader, view: View) -> Result<Option<Height>, StorageError> {
-    let last_height = reader.get_last_height();
-    let (mut low, mut high) = (reader.get_first_height(), last_height + 1);
-    while low < high {
-        let middle = low.midpoint(high);
-        match reader.read_block(middle)? {
-            Some(block) if block.proposal.view.master > view => high = middle,
-            Some(_) => low = middle + 1,
-            None => return Ok(None),
-        }
-    }
-    Ok((low <= last_height).then_some(low))
-}
-
-/// Returns `None` for the oldest block of a pruned log, since the takeover may be long before it.
-fn read_takeover_time(reader: &Reader, height: Height) -> Result<Option<Timestamp>, StorageError> {
-    if height > 1 && height == reader.get_first_height() {
-        return Ok(None);
-    }
-    let Some(block) = reader.read_block(height)? else {
-        return Ok(None);
-    };
-    match block.proposal.time {
-        Some(time) => Ok(Some(time)),
-        // A proposal of rule version 1 has no time.
-        None => Ok(reader.read_certificate(height)?.map(|it| it.header.time)),
     }
 }

@@ -78,6 +78,30 @@ fn a_replacement_leaves_evidence_of_which_no_field_can_be_altered() {
     }
 }
 
+#[test]
+fn history_dates_a_handover() {
+    let fixture = Fixture::start_cluster(4);
+    let status = fixture.get_status();
+    let config = format!("node-{}/node.toml", status["master_primary"]);
+    (fixture.run(&format!("node handover --config {config} --timeout 60s"))).expect_code(0);
+    let mut entry = Value::Null;
+    wait_until("the handover is recorded", || {
+        let history = fixture.run("watchdog history --cluster cluster.toml --json");
+        entry = history.expect_json(0)[status["view"].as_u64().unwrap() as usize].clone();
+        entry["rule"] == "handover"
+    });
+    let later_status = fixture.get_status();
+    let times = [
+        &status["ledger_time"],
+        &entry["time"],
+        &later_status["ledger_time"],
+    ];
+    assert!(
+        times.map(|time| time.as_str().unwrap()).is_sorted(),
+        "{times:?}"
+    );
+}
+
 /// Such a record has findings, and no node that endorses a cause.
 #[test]
 fn unconfirmed_evidence_verifies() {

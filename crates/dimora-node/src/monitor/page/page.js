@@ -11,6 +11,7 @@
  * @property {number | null} settled_per_s
  * @property {number} refused_per_s
  * @property {number | null} max_wait_ms
+ * @property {boolean} is_refusing_writes
  */
 /**
  * @typedef {object} Service
@@ -24,6 +25,7 @@
 /**
  * @typedef {object} Status
  * @property {number} node
+ * @property {string} role
  * @property {number} view
  * @property {number} master_primary
  * @property {number} block_height
@@ -86,6 +88,24 @@ function renderState(headline, detail, level) {
   renderInto("detail", detail);
 }
 
+/**
+ * A starting node has had no time to hear its peers, so it reports no fault of theirs.
+ * @param {Status} status
+ */
+function describeMissingNodes({ role: ownRole, node: ownIndex, nodes }) {
+  if (ownRole === "starting") {
+    const reachedCount = nodes.filter(({ role }, index) => role !== null && index !== ownIndex).length;
+    return createValue(`It has reached ${reachedCount} of its ${nodes.length - 1} peers so far.`, false);
+  }
+  const roles = [...new Set(nodes.map(({ role }) => role))].filter((role) => role !== "voting");
+  const groups = roles.map((role) => {
+    const indexes = nodes.flatMap((node, index) => (node.role === role ? [index] : []));
+    return `${indexes.length > 1 ? "nodes" : "node"} ${indexes.join(", ")} (${formatRole(role)})`;
+  });
+  const text = groups.length > 0 ? `Missing: ${groups.join("; ")}.` : `All ${nodes.length} nodes vote.`;
+  return createValue(text, groups.length > 0);
+}
+
 /** @param {Overview} overview */
 function renderVerdict({ cluster_name, regions, health, problems, status }) {
   const identity = `${cluster_name}, node ${status.node} in ${regions[status.node]}`;
@@ -93,13 +113,7 @@ function renderVerdict({ cluster_name, regions, health, problems, status }) {
   document.title = `${health.headline}: ${identity}`;
   const level = health.state === "flowing" ? "good" : health.state === "delayed" ? "warning" : "bad";
   renderState(health.headline, health.detail, level);
-  const roles = [...new Set(status.nodes.map(({ role }) => role))].filter((role) => role !== "voting");
-  const groups = roles.map((role) => {
-    const indexes = status.nodes.flatMap((node, index) => (node.role === role ? [index] : []));
-    return `${indexes.length > 1 ? "nodes" : "node"} ${indexes.join(", ")} (${formatRole(role)})`;
-  });
-  const text = groups.length > 0 ? `Missing: ${groups.join("; ")}.` : `All ${status.nodes.length} nodes vote.`;
-  renderInto("missing", createValue(text, groups.length > 0));
+  renderInto("missing", describeMissingNodes(status));
   renderInto("problems", ...problems.map((problem) => createElement("li", [createValue(problem, true)])));
 }
 
@@ -153,7 +167,7 @@ function renderNodes({ regions, ledger_height, status }) {
     return [
       `node ${index}`,
       regions[index],
-      createValue(formatRole(role), role !== "voting"),
+      role === null && status.role === "starting" ? "not reached yet" : createValue(formatRole(role), role !== "voting"),
       service?.version ?? UNKNOWN,
       role === null ? UNKNOWN : formatNumber(Math.max(0, ledger_height - height)),
       service ? createWait(service) : UNKNOWN,
@@ -164,6 +178,17 @@ function renderNodes({ regions, ledger_height, status }) {
   });
   const headings = ["Node", "Region", "Role", "Version", "Blocks behind", "Longest wait", "Refused/s", "Oldest block", "Backup"];
   renderInto("nodes", createTable(headings, rows));
+}
+
+/** Returns each run of samples in which the node refused writes, up to the sample that ends it. */
+function listOutages() {
+  /** @type {[number, number][]} */
+  const outages = [];
+  samples.forEach(({ time, is_refusing_writes }, index) => {
+    if (samples[index - 1]?.is_refusing_writes) outages[outages.length - 1][1] = time;
+    else if (is_refusing_writes) outages.push([time, time]);
+  });
+  return outages;
 }
 
 /** @param {Overview} overview */
@@ -190,20 +215,20 @@ function renderPlots(overview) {
   const markers = overview.markers
     .toSorted((a, b) => getRank(a) - getRank(b) || b.view - a.view)
     .flatMap(({ view, kind, time }) => (time === null ? [] : [{ time, label: `view ${view} ${kind}` }]));
-  /** @type {[number, number]} */
-  const timeRange = [samples[0].time, newest.time];
+  /** @type {TimeAxis} */
+  const timeAxis = { startTime: samples[0].time, endTime: newest.time, markers, outages: listOutages() };
   const rates = [
     createSeries("settled", (sample) => sample.settled_per_s ?? undefined),
     ...createInstanceSeries("transfers_per_s"),
     createSeries("refused", (sample) => sample.refused_per_s),
   ];
-  drawPlot(getElement("rate-plot"), rates, markers, 10, timeRange);
+  drawPlot(getElement("rate-plot"), rates, 10, timeAxis);
   const delays = [
     createSeries("settled", (sample) => sample.max_wait_ms ?? undefined),
     createSeries("bank", (sample) => (sample.instances.length > 0 ? sample.worst_bank_delay_ms : undefined)),
     ...createInstanceSeries("lag_ms"),
   ];
-  drawPlot(getElement("lag-plot"), delays, markers, LAG_MARGIN_MS, timeRange);
+  drawPlot(getElement("lag-plot"), delays, LAG_MARGIN_MS, timeAxis);
 }
 
 /** It has a timer of its own, because a request to a frozen node takes seconds to fail. */

@@ -3,6 +3,13 @@
 
 /** @typedef {{className: string, points: [number, number][]}} Series Points are [time in ms, value]. */
 /** @typedef {{time: number, label: string}} Marker */
+/**
+ * @typedef {object} TimeAxis
+ * @property {number} startTime
+ * @property {number} endTime It is now, also if every series has ended earlier.
+ * @property {Marker[]} markers
+ * @property {[number, number][]} outages The start and the end of each period to shade.
+ */
 
 const PLOT_MARGIN = { left: 62, right: 16, top: 48, bottom: 24 };
 const GRID_LINE_COUNT = 4;
@@ -41,11 +48,10 @@ function roundUpStep(value) {
  * Replaces the content of `svg`. Later series are drawn over earlier ones.
  * @param {Element} svg
  * @param {Series[]} series
- * @param {Marker[]} markers
  * @param {number} minTop The value axis reaches at least this far, so that noise looks small.
- * @param {[number, number]} timeRange The time axis ends now, also if every series has ended earlier.
+ * @param {TimeAxis} timeAxis
  */
-function drawPlot(svg, series, markers, minTop, [startTime, endTime]) {
+function drawPlot(svg, series, minTop, { startTime, endTime, markers, outages }) {
   svg.replaceChildren();
   // The plot then scales with the window, also while no answer redraws it.
   svg.setAttribute("viewBox", `0 0 ${svg.clientWidth} ${svg.clientHeight}`);
@@ -63,6 +69,10 @@ function drawPlot(svg, series, markers, minTop, [startTime, endTime]) {
   /** @param {number} value */
   const getY = (value) => bottom - (value / topValue) * (bottom - top);
 
+  for (const [start, end] of outages) {
+    const width = Math.max(1, getX(end) - getX(start));
+    appendShape(svg, "rect", { class: "outage", x: getX(start), y: top, width, height: bottom - top });
+  }
   for (let value = 0; value <= topValue; value += valueStep) {
     const y = getY(value);
     appendShape(svg, "line", { class: "grid", x1: left, x2: right, y1: y, y2: y });
