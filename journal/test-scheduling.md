@@ -13,7 +13,7 @@ to 140, so they are upper bounds.
 | `dimora-node::node` | 84 | 416 | 93 |
 | `dimora-testbed::testbed` | 8 | 65 | |
 | simulations, with the watchdog's example | 258 | 1,352 | 160 |
-| all others | 906 | about 780 | 34 |
+| all others | 906 | 716 | 34 |
 
 | option | result |
 |---|---|

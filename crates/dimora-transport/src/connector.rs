@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::dialer::Endpoint;
 use crate::hello::Channel;
+use crate::resolver::resolve_address;
 
 /// Every address of a host name is dialled within this time, however many drop their packets.
 const DIAL_SPAN: Duration = Duration::from_millis(300);
@@ -38,7 +39,7 @@ pub struct TcpConnector;
 impl Connector for TcpConnector {
     fn connect<'a>(&'a self, endpoint: &'a Endpoint, _channel: Channel) -> ConnectFuture<'a> {
         Box::pin(async move {
-            let mut addresses: Vec<_> = lookup_host(&endpoint.address).await?.collect();
+            let mut addresses = resolve_address(&endpoint.address).await?;
             // An address that accepts and then fails the handshake must not win every attempt.
             addresses.shuffle(&mut rand::rng());
             let stream = connect_any(&addresses).await?;

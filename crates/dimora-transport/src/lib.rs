@@ -17,6 +17,7 @@ mod dialer;
 mod error;
 mod frame;
 mod hello;
+mod resolver;
 mod tls;
 mod updates;
 
