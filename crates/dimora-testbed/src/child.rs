@@ -13,7 +13,9 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::process::{Pid, Signal};
 
-use crate::process_usage::{ProcessUsage, has_running_thread, read_process_usage};
+use crate::process_usage::{
+    ProcessUsage, ThreadTime, has_running_thread, read_process_usage, read_thread_times,
+};
 
 /// Dropping it kills the process.
 pub struct ChildProcess {
@@ -70,6 +72,10 @@ impl ChildProcess {
 
     pub fn has_running_thread(&self) -> bool {
         has_running_thread(self.child.id())
+    }
+
+    pub fn read_thread_times(&self) -> Vec<ThreadTime> {
+        read_thread_times(self.child.id())
     }
 
     pub fn read_usage(&self) -> Option<ProcessUsage> {

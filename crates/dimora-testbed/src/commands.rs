@@ -10,7 +10,9 @@ use clap::Args;
 use tempfile::TempDir;
 
 use crate::deployment::{BankOffset, Deployment};
+use crate::load::check_presign_memory;
 use crate::local::LocalCluster;
+use crate::network::enter_namespace;
 use crate::progress::{Progress, RunObserver};
 use crate::remote::RemoteCluster;
 use crate::report::{FiredEvent, render_html};
@@ -41,9 +43,15 @@ pub struct RunArguments {
     /// With --attach: the id of the scenario's first bank, so that several machines can play banks
     #[arg(long, value_name = "ID", requires = "attach")]
     first_bank: Option<NonZeroU32>,
-    /// Multiplies every rate in the scenario, such as by 0.05 on a small machine
+    /// Multiplies every rate and transfer_count in the scenario, such as by 0.05 on a small machine
     #[arg(long, default_value_t = 1.0)]
     load_factor: f64,
+    /// Signs the payments before the load starts, which leaves more processor time to the nodes
+    #[arg(long)]
+    presign: bool,
+    /// Shapes real IP packets, as a scenario with packet loss always does
+    #[arg(long, conflicts_with = "attach")]
+    packets: bool,
     /// Prints the report as JSON instead of text
     #[arg(long)]
     json: bool,
@@ -124,8 +132,22 @@ pub fn run_file(arguments: &RunArguments) -> Result<bool> {
     );
     let scenario = Scenario {
         load_factor,
+        is_presigned: arguments.presign,
+        forces_packets: arguments.packets,
         ..read_scenario(&arguments.scenario)?
     };
+    if scenario.is_presigned {
+        check_presign_memory(&scenario)?;
+    }
+    if scenario.needs_packets() {
+        ensure!(
+            arguments.attach.is_none(),
+            "loss_percent needs links that the testbed shapes, so not --attach"
+        );
+        enter_namespace().context(
+            "loss_percent and --packets need a network namespace, and this host gives none",
+        )?;
+    }
     let [report_file, history_file, html_file] =
         [&arguments.report, &arguments.history, &arguments.html].map(create_output);
     let (report_file, history_file, html_file) = (report_file?, history_file?, html_file?);

@@ -20,6 +20,8 @@ pub struct History {
     pub blocks: BTreeSet<(Height, Digest)>,
     /// When a bank was told that the cluster has no quorum; at most one per generator report.
     pub no_quorum_times_us: Vec<u64>,
+    /// From each submission of a regular write request until the client library's result.
+    pub attempt_durations_us: Vec<u32>,
 }
 
 /// One signed request and its fate.
@@ -167,6 +169,8 @@ impl History {
         self.blocks.extend(other.blocks);
         self.no_quorum_times_us
             .append(&mut other.no_quorum_times_us);
+        self.attempt_durations_us
+            .append(&mut other.attempt_durations_us);
     }
 
     /// Returns the first call of each regular request that carries transfers or resolutions.

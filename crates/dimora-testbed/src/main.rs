@@ -24,6 +24,7 @@ mod report;
 mod runner;
 mod scenario;
 mod terms;
+mod thread_usage;
 
 use std::process::ExitCode;
 

@@ -14,13 +14,14 @@ use crate::checker::{LedgerImage, ViolationKind, Violations, check_liveness, che
 use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::history::{AccountSnapshot, History};
-use crate::load::{BankPlacement, GeneratorPool};
+use crate::load::{BankPlacement, GeneratorPool, check_presign_age};
 use crate::network::Reachability;
 use crate::process_usage::read_process_usage;
 use crate::progress::{Progress, RunObserver};
 use crate::report::{ClusterSample, FiredEvent, Observations, Report, check_expectations};
 use crate::scenario::{Edge, Occurrence, Scenario};
 use crate::terms::{ViewLog, list_terms};
+use crate::thread_usage::ThreadUsage;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const START_DELAY: Duration = Duration::from_millis(200);
@@ -35,6 +36,9 @@ pub trait ClusterUnderTest {
     fn bank_placement(&self) -> BankPlacement;
 
     fn set_clock(&mut self, clock: RunClock);
+
+    /// Called once, when the last phase has ended, `duration` after the start of the load.
+    fn end_load(&mut self, _duration: Duration) {}
 
     /// Processes what the nodes have reported. Called every millisecond.
     fn poll_nodes(&mut self) -> Result<()>;
@@ -73,6 +77,8 @@ struct Run<'a> {
     is_interrupted: Arc<AtomicBool>,
     samples: Vec<ClusterSample>,
     events: Vec<FiredEvent>,
+    /// Set when the last phase has ended.
+    generator_threads: Option<Vec<ThreadUsage>>,
     /// The ends of events that are still due after the drain, earliest first.
     late_ends: VecDeque<(Instant, usize)>,
 }
@@ -86,6 +92,7 @@ pub fn run_scenario(
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, is_interrupted.clone())?;
     }
+    let started_at = Instant::now();
     let generators =
         GeneratorPool::start(scenario, cluster.deployment(), cluster.bank_placement())?;
     let mut run = Run {
@@ -94,15 +101,25 @@ pub fn run_scenario(
         is_interrupted,
         samples: Vec::new(),
         events: Vec::new(),
+        generator_threads: None,
         late_ends: VecDeque::new(),
     };
+    // Presigning takes every core, which must not starve a ledger that is already running.
+    while !run.generators.is_prepared() {
+        run.poll_processes()?;
+    }
     run.found_ledger()?;
+    run.generators.connect_banks();
     let is_ready =
         |run: &Run| run.generators.is_ready() && run.cluster.list_lagging_nodes(0).is_empty();
     ensure!(
         run.wait_until(START_TIMEOUT, is_ready)?,
         "the cluster is not ready after {START_TIMEOUT:?}"
     );
+    if scenario.is_presigned {
+        let id_window_s = run.cluster.deployment().cluster.spec().id_window_s;
+        check_presign_age(started_at.elapsed(), Duration::from_secs(id_window_s))?;
+    }
     let initial_cpu_s = run.read_testbed_cpu_s();
     run.send_load(scenario, observer)?;
     let testbed_cpu_s = run.read_testbed_cpu_s() - initial_cpu_s;
@@ -138,6 +155,7 @@ pub fn run_scenario(
         samples: run.samples,
         events: run.events,
         testbed_cpu_s,
+        generator_threads: run.generator_threads.unwrap_or_default(),
         ..audit.observations
     };
     let mut report = Report::build(scenario, &history, &terms, observations);
@@ -219,6 +237,7 @@ impl Run<'_> {
             }
             while self.samples.len() < now.as_secs() as usize {
                 self.samples.push(self.cluster.take_sample());
+                self.generators.measure_threads();
                 let calls = &self.generators.history.transfers[reported_count..];
                 reported_count += calls.len();
                 let (second, status) = (self.samples.len(), self.cluster.get_status());
@@ -227,6 +246,11 @@ impl Run<'_> {
                     calls,
                     status,
                 });
+            }
+            if now >= scenario.load_duration() && self.generator_threads.is_none() {
+                self.cluster.end_load(now);
+                self.generators.measure_threads();
+                self.generator_threads = Some(self.generators.list_thread_usages(now));
             }
             if now >= deadline || now >= last_start && self.generators.is_drained() {
                 let ends = steps.filter(|step| step.edge == Edge::End);

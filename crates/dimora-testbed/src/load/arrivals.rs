@@ -1,8 +1,8 @@
 //! The open-loop schedule of one generator: when each of its banks sends what.
 //!
 //! Each phase and each `traffic` event is a Poisson process. A Poisson process splits into
-//! independent ones, so generators that own disjoint banks add up to the scenario's load without
-//! any coordination. The schedule depends on the seed alone, never on the cluster's answers.
+//! independent ones, so generators that own disjoint shares of the banks add up to the scenario's
+//! load without any coordination. The schedule never depends on the cluster's answers.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -10,43 +10,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::BankId;
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::scenario::{Action, Banks, Interval, Rate, Scenario, Traffic};
-
-/// Shard 0 is the busiest bank alone, and the other banks go to the other shards in turn.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Shard {
-    pub index: u32,
-    pub count: u32,
-    /// A bank with extra traffic of its own, which has the last shard alone. Its flood would otherwise
-    /// delay the banks in its process, and that would be taken for an effect on the cluster.
-    pub isolated_rank: Option<u32>,
-}
-
-impl Shard {
-    pub fn list_ranks(self, ranks: Interval) -> impl Iterator<Item = u32> {
-        ranks
-            .to_range()
-            .filter(move |rank| self.find_index(*rank) == self.index)
-    }
-
-    /// Returns the index of the shard that has the bank of `rank`.
-    fn find_index(self, rank: u32) -> u32 {
-        let shared_count = self.count - 1 - u32::from(self.isolated_rank.is_some());
-        if self.isolated_rank == Some(rank) {
-            return self.count - 1;
-        }
-        let index = rank
-            .checked_sub(2)
-            .and_then(|offset| offset.checked_rem(shared_count));
-        index.map_or(0, |index| index + 1)
-    }
-}
+use super::shards::Shard;
+use crate::scenario::{Banks, Interval, Rate, Scenario, Traffic};
 
 /// Draws banks by weight.
 pub struct BankSampler {
@@ -55,10 +25,10 @@ pub struct BankSampler {
 }
 
 impl BankSampler {
-    /// Returns `None` if there is no bank to draw.
-    fn build(ranks: impl Iterator<Item = u32>, get_weight: impl Fn(u32) -> f64) -> Option<Self> {
-        let ranks: Vec<_> = ranks.collect();
-        let weights = WeightedIndex::new(ranks.iter().map(|rank| get_weight(*rank))).ok()?;
+    /// Takes ranks with their weights. Returns `None` if no weight is above 0.
+    fn build(weights: impl Iterator<Item = (u32, f64)>) -> Option<Self> {
+        let (ranks, weights): (Vec<_>, Vec<_>) = weights.filter(|(_, it)| *it > 0.0).unzip();
+        let weights = WeightedIndex::new(weights).ok()?;
         Some(Self { ranks, weights })
     }
 
@@ -127,112 +97,83 @@ impl Source {
 /// Yields arrivals by ascending time.
 pub struct Arrivals {
     banks: Banks,
-    shard: Shard,
-    load_factor: f64,
     rng: ChaCha8Rng,
     sources: Vec<Source>,
     next_times: BinaryHeap<Reverse<(Duration, usize)>>,
 }
 
 impl Arrivals {
-    pub fn new(scenario: &Scenario, shard: Shard) -> Self {
+    pub fn new(scenario: &Scenario, shard: &Shard) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         rng.set_stream(u64::from(shard.index) + 1);
-        let (banks, next_times) = (scenario.banks.clone(), BinaryHeap::new());
         let mut arrivals = Self {
-            banks,
-            shard,
-            load_factor: scenario.load_factor,
+            banks: scenario.banks.clone(),
             rng,
             sources: Vec::new(),
-            next_times,
+            next_times: BinaryHeap::new(),
         };
-        let mut start = Duration::ZERO;
-        for phase in &scenario.phases {
-            let end = start + phase.duration_s.as_seconds();
-            let (transfers_per_s, reads_per_s) =
-                (Some(phase.transfers_per_s), Some(phase.reads_per_s));
-            arrivals.add_traffic(
-                &Traffic {
-                    transfers_per_s,
-                    reads_per_s,
-                    ..Traffic::default()
-                },
-                start..end,
-            );
-            start = end;
-        }
-        for occurrence in scenario.list_occurrences() {
-            if let Action::Traffic(traffic) = &occurrence.event.action {
-                let end = occurrence.end.unwrap_or(scenario.load_duration());
-                arrivals.add_traffic(traffic, occurrence.start..end);
-            }
+        for (traffic, window) in scenario.list_traffic() {
+            arrivals.add_traffic(&traffic, window, shard, scenario.load_factor);
         }
         arrivals
     }
 
-    fn add_traffic(&mut self, traffic: &Traffic, window: Range<Duration>) {
-        let (banks, shard) = (self.banks.clone(), self.shard);
-        let payers = traffic.payers.unwrap_or(banks.all_ranks());
+    fn add_traffic(
+        &mut self,
+        traffic: &Traffic,
+        window: Range<Duration>,
+        shard: &Shard,
+        load_factor: f64,
+    ) {
+        let banks = &self.banks;
         let payee_ranks = traffic.payees.unwrap_or(banks.all_ranks()).to_range();
-        let payees = BankSampler::build(payee_ranks, |rank| {
-            f64::from(rank).powf(-banks.payee_zipf.0)
-        });
-        let Some(payees) = payees.map(Arc::new) else {
+        let payees = payee_ranks.map(|rank| (rank, f64::from(rank).powf(-banks.payee_zipf.0)));
+        let Some(payees) = BankSampler::build(payees).map(Arc::new) else {
             return;
         };
-        let get_weight = |rank: u32| f64::from(rank).powf(-banks.payer_zipf.0);
-        let total_weight: f64 = payers.to_range().map(get_weight).sum();
-        // A bank's weight is its share of the transfers, so batching lowers its share of requests.
-        let get_request_weight =
-            |rank| get_weight(rank) / traffic.size.unwrap_or(banks.get_request_size(rank)).mean();
-        let build_poisson = |rate: Rate, is_read, get_weight: &dyn Fn(u32) -> f64| {
-            let share = shard.list_ranks(payers).map(get_weight).sum::<f64>() / total_weight;
+        let payer_shares = banks.list_payer_shares(traffic.payers);
+        let own_shares: Vec<_> = (payer_shares.iter())
+            .map(|&(rank, share)| (rank, share * shard.get_share(rank)))
+            .collect();
+        // A bank's share is that of the transfers, so batching lowers its share of the requests.
+        let request_shares: Vec<_> = (own_shares.iter())
+            .map(|&(rank, share)| (rank, share / traffic.get_request_size(banks, rank).mean()))
+            .collect();
+        let build_poisson = |rate: Rate, is_read, shares: &[(u32, f64)]| {
+            let total_share: f64 = shares.iter().map(|(_, share)| share).sum();
             let pattern = Pattern::Poisson {
-                requests_per_s: rate.scale(share * self.load_factor),
+                requests_per_s: rate.scale(total_share * load_factor),
                 is_read,
             };
-            Some((
-                pattern,
-                BankSampler::build(shard.list_ranks(payers), get_weight)?,
-            ))
+            Some((pattern, BankSampler::build(shares.iter().copied())?))
         };
         let build_burst = |count: u32| {
-            // The differences of rounded cumulative shares add up to exactly `count`.
+            // A burst of one transfer survives any load factor.
+            let scaled_count = (f64::from(count) * load_factor).round();
+            let scaled_count = scaled_count.max(f64::from(count.min(1)));
+            // The differences of rounded cumulative shares add up to exactly `scaled_count`.
             let count_before = |index: u32| {
-                let earlier = payers
-                    .to_range()
-                    .filter(|rank| shard.find_index(*rank) < index);
-                (f64::from(count) * earlier.map(get_weight).sum::<f64>() / total_weight).round()
-                    as u32
+                let shares = (payer_shares.iter())
+                    .map(|&(rank, share)| share * shard.sum_shares(rank, 0..index));
+                (scaled_count * shares.sum::<f64>()).round() as u32
             };
-            let remaining_transfer_count =
-                count_before(shard.index + 1) - count_before(shard.index);
-            let payers = BankSampler::build(shard.list_ranks(payers), get_request_weight)?;
-            Some((
-                Pattern::Burst {
-                    remaining_transfer_count,
-                },
-                payers,
-            ))
+            let pattern = Pattern::Burst {
+                remaining_transfer_count: count_before(shard.index + 1) - count_before(shard.index),
+            };
+            Some((pattern, BankSampler::build(request_shares.iter().copied())?))
         };
         let patterns = [
-            traffic
-                .transfers_per_s
-                .and_then(|rate| build_poisson(rate, false, &get_request_weight)),
-            traffic
-                .reads_per_s
-                .and_then(|rate| build_poisson(rate, true, &get_weight)),
+            (traffic.transfers_per_s).and_then(|rate| build_poisson(rate, false, &request_shares)),
+            (traffic.reads_per_s).and_then(|rate| build_poisson(rate, true, &own_shares)),
             traffic.transfer_count.and_then(build_burst),
         ];
         for (pattern, payers) in patterns.into_iter().flatten() {
-            let (payees, size) = (payees.clone(), traffic.size);
             self.sources.push(Source {
                 window: window.clone(),
                 pattern,
                 payers,
-                payees,
-                size,
+                payees: payees.clone(),
+                size: traffic.size,
             });
             self.schedule_source(self.sources.len() - 1, window.start);
         }

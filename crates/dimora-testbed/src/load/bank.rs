@@ -1,30 +1,25 @@
-//! What a bank does with one arrival: sign it, send it until it has a receipt, and follow it up.
+//! What a bank does with one arrival: send it until it has a receipt, and follow it up.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use dimora_client::{Client, ClientError, read_wall_clock};
+use dimora_client::{ClientError, read_wall_clock};
 use dimora_types::{
-    Amount, BankId, Currency, Decision, MAX_REQUEST_TRANSFER_COUNT, Operation, Outcome, Query,
-    Receipt, Reference, Resolution, Signature, SignedRequest, Submitter, Transfer, TransferId,
-    TransferKey, TransferStatus, UnsignedRequest,
+    Amount, BankId, Decision, MAX_REQUEST_TRANSFER_COUNT, Operation, Outcome, Query, Receipt,
+    Resolution, SignedRequest, Transfer, TransferId, TransferKey, TransferStatus,
 };
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
-use uuid::Uuid;
 
 use super::arrivals::Arrival;
 use super::recorder::{Calls, Recorder};
-use crate::deployment::BankOffset;
+use super::requests::{PreparedArrival, RequestBuilder};
 use crate::history::{Exchange, Purpose, ReadCall, TransferCall};
-use crate::scenario::{Action, BankFaultMode, Banks, IdOrder, Interval, Scenario};
+use crate::scenario::{Action, BankFaultMode, Expect, Interval, Occurrence, Scenario};
 
-/// Amounts are log-uniform from 1 to this many minor units.
-const MAX_AMOUNT: f64 = 1e6;
 const ACCEPT_PROBABILITY: f64 = 0.9;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -38,15 +33,7 @@ struct BankFault {
     window: Range<Duration>,
 }
 
-/// An arrival whose request is signed, unless it is a read.
-pub struct PreparedArrival {
-    pub arrival: Arrival,
-    transfers: Vec<Transfer>,
-    request: Option<Arc<SignedRequest>>,
-}
-
 struct Bank {
-    client: Client,
     in_flight: Semaphore,
     /// What the bank sent last, if it replays.
     last_transfers: Mutex<Vec<Transfer>>,
@@ -54,47 +41,36 @@ struct Bank {
 
 /// The banks of one generator.
 pub struct BankSet {
-    settings: Banks,
-    offset: BankOffset,
+    pub builder: RequestBuilder,
+    expect: Expect,
     faults: Vec<BankFault>,
-    /// All banks, by id minus 1, since any may be the payee of a two-phase transfer.
+    /// By rank minus 1.
     banks: Vec<Bank>,
     recorder: Arc<Recorder>,
 }
 
 impl BankSet {
-    pub fn new(
-        scenario: &Scenario,
-        offset: BankOffset,
-        clients: Vec<Client>,
-        recorder: Arc<Recorder>,
-    ) -> Arc<Self> {
-        let settings = scenario.banks.clone();
-        let faults = scenario
-            .list_occurrences()
-            .into_iter()
-            .filter_map(|occurrence| {
-                let Action::BankFault { payers, mode } = occurrence.event.action else {
-                    return None;
-                };
-                let window = occurrence.start..occurrence.end.unwrap_or(scenario.load_duration());
-                Some(BankFault {
-                    payers: payers.unwrap_or(settings.all_ranks()),
-                    mode,
-                    window,
-                })
-            });
-        let faults = faults.collect();
-        let banks = clients.into_iter().map(|client| Bank {
-            client,
+    pub fn new(scenario: &Scenario, builder: RequestBuilder, recorder: Arc<Recorder>) -> Arc<Self> {
+        let convert_fault = |occurrence: Occurrence| {
+            let Action::BankFault { payers, mode } = occurrence.event.action else {
+                return None;
+            };
+            Some(BankFault {
+                payers: payers.unwrap_or(scenario.banks.all_ranks()),
+                mode,
+                window: occurrence.start..occurrence.end.unwrap_or(scenario.load_duration()),
+            })
+        };
+        let occurrences = scenario.list_occurrences().into_iter();
+        let banks = builder.clients.iter().map(|_| Bank {
             in_flight: Semaphore::new(MAX_IN_FLIGHT_COUNT),
             last_transfers: Mutex::default(),
         });
         Arc::new(Self {
-            settings,
-            offset,
-            faults,
             banks: banks.collect(),
+            builder,
+            expect: scenario.expect.clone(),
+            faults: occurrences.filter_map(convert_fault).collect(),
             recorder,
         })
     }
@@ -111,115 +87,98 @@ impl BankSet {
         })
     }
 
-    pub fn prepare_arrival(&self, arrival: Arrival) -> Result<PreparedArrival> {
-        let transfers =
-            self.build_transfers(&arrival, &mut SmallRng::seed_from_u64(arrival.seed))?;
-        let request = (!transfers.is_empty())
-            .then(|| self.sign_transfers(arrival.bank, &transfers, Purpose::Payment))
-            .transpose()?;
-        Ok(PreparedArrival {
-            arrival,
-            transfers,
-            request,
-        })
-    }
-
+    /// Each arrival is a task. Rare steps are boxed, so that they do not enlarge every task.
     pub async fn serve_arrival(&self, prepared: PreparedArrival) -> Result<()> {
-        let PreparedArrival {
-            arrival,
-            transfers,
-            request,
-        } = prepared;
+        let PreparedArrival { arrival, request } = prepared;
+        let mut scheduled_time = arrival.time;
         // An offline bank's backlog is scheduled for the moment of its return.
-        let return_time = self
-            .find_fault(&arrival, BankFaultMode::Offline)
-            .map(|it| it.window.end);
-        if let Some(return_time) = return_time {
-            tokio::time::sleep(self.recorder.clock.get_remaining(return_time)).await;
+        if let Some(fault) = self.find_fault(&arrival, BankFaultMode::Offline) {
+            scheduled_time = fault.window.end;
+            tokio::time::sleep(self.recorder.clock.get_remaining(scheduled_time)).await;
         }
-        let (bank, scheduled_us) = (
-            arrival.bank,
-            return_time.unwrap_or(arrival.time).as_micros() as u64,
-        );
+        let scheduled_us = scheduled_time.as_micros() as u64;
         let Some(request) = request else {
-            return self.read_account(bank, scheduled_us).await;
+            return self.read_account(arrival.bank, scheduled_us).await;
         };
-        let payment = async {
-            let receipt = self
-                .submit_transfers(bank, request, &transfers, Purpose::Payment, scheduled_us)
+        let extras = self.sign_extra_requests(&arrival, &request)?;
+        if extras.is_empty() {
+            return self.send_payment(&arrival, request, scheduled_us).await;
+        }
+        let send_extra = async |(request, purpose)| {
+            self.submit_transfers(arrival.bank, request, purpose, scheduled_us)
                 .await;
-            let Some(Outcome::Transfers(results)) = receipt.as_ref().map(Receipt::outcome) else {
-                return Ok(());
-            };
-            let pending = transfers
-                .iter()
-                .zip(results)
-                .filter(|(_, it)| it.status == TransferStatus::Pending);
-            let resolutions: Vec<_> = pending
-                .map(|(transfer, _)| self.resolve_transfer(bank, transfer))
-                .collect();
-            futures::future::try_join_all(resolutions).await?;
-            if self
-                .find_fault(&arrival, BankFaultMode::ConflictingIds)
-                .is_some()
-            {
-                let alter = |it: &Transfer| Transfer {
-                    amount: Amount(it.amount.0 + 1),
-                    is_linked: false,
-                    ..it.clone()
-                };
-                let conflicts: Vec<_> = transfers.iter().map(alter).collect();
-                Box::pin(self.send_transfers(bank, &conflicts, Purpose::Conflict, scheduled_us))
-                    .await?;
-            }
-            anyhow::Ok(())
+            Ok(())
         };
-        let mut extras = Vec::new();
-        if self.find_fault(&arrival, BankFaultMode::Replay).is_some() && !transfers[0].is_linked {
-            extras.push((self.regroup_transfers(bank, &transfers), Purpose::Replay));
-        }
-        if self
-            .find_fault(&arrival, BankFaultMode::BadSignatures)
-            .is_some()
-        {
-            extras.push((
-                self.build_transfers(&arrival, &mut SmallRng::seed_from_u64(!arrival.seed))?,
-                Purpose::BadSignature,
-            ));
-        }
-        let extras = extras
-            .iter()
-            .map(|(it, purpose)| self.send_transfers(bank, it, *purpose, scheduled_us));
-        futures::future::try_join(payment, futures::future::try_join_all(extras))
-            .await
-            .map(drop)
+        Box::pin(try_join(
+            self.send_payment(&arrival, request, scheduled_us),
+            try_join_all(extras.into_iter().map(send_extra)),
+        ))
+        .await?;
+        Ok(())
     }
 
-    /// Ids do not depend on the seed, so that a scenario can run twice on one ledger.
-    fn build_transfers(&self, arrival: &Arrival, rng: &mut SmallRng) -> Result<Vec<Transfer>> {
-        let settings = &self.settings;
-        let (created_at, is_chain) = (read_wall_clock(), rng.random_bool(settings.linked_ratio.0));
-        let mut text = String::new();
-        let build_transfer = |number: u32| {
-            let id = match settings.ids {
-                IdOrder::Random => TransferId::generate(),
-                IdOrder::TimeOrdered => Uuid::now_v7().into(),
-            };
-            let payee = arrival.payees.draw_payee(arrival.bank, rng);
-            let amount = Amount(MAX_AMOUNT.powf(rng.random()) as u64);
-            text.clear();
-            text.extend(
-                (0..settings.reference_bytes)
-                    .map(|_| char::from(rng.sample(rand::distr::Alphanumeric))),
-            );
-            Ok(Transfer {
-                reference: Reference::new(&text)?,
-                is_two_phase: rng.random_bool(settings.two_phase_ratio.0),
-                is_linked: is_chain && number < arrival.transfer_count,
-                ..Transfer::new(id, payee, amount, Currency::EUR, created_at)
-            })
+    async fn send_payment(
+        &self,
+        arrival: &Arrival,
+        request: Arc<SignedRequest>,
+        scheduled_us: u64,
+    ) -> Result<()> {
+        let payer = arrival.bank;
+        let receipt = self
+            .submit_transfers(payer, request.clone(), Purpose::Payment, scheduled_us)
+            .await;
+        let Some(Outcome::Transfers(results)) = receipt.as_ref().map(Receipt::outcome) else {
+            return Ok(());
         };
-        (1..=arrival.transfer_count).map(build_transfer).collect()
+        if results
+            .iter()
+            .any(|it| it.status == TransferStatus::Pending)
+        {
+            let resolutions: Vec<_> = (self.builder.decode_transfers(&request).zip(results))
+                .filter(|(_, result)| result.status == TransferStatus::Pending)
+                .map(|(transfer, _)| self.resolve_transfer(payer, transfer))
+                .collect();
+            Box::pin(try_join_all(resolutions)).await?;
+        }
+        if (self.find_fault(arrival, BankFaultMode::ConflictingIds)).is_some() {
+            let alter = |transfer: Transfer| Transfer {
+                amount: Amount(transfer.amount.0 + 1),
+                is_linked: false,
+                ..transfer
+            };
+            let conflicts = self.builder.decode_transfers(&request).map(alter).collect();
+            let request = self.builder.sign_transfers(payer, conflicts)?;
+            self.submit_transfers(payer, request, Purpose::Conflict, scheduled_us)
+                .await;
+        }
+        Ok(())
+    }
+
+    /// Returns what a faulty bank sends beside the payment `request`.
+    fn sign_extra_requests(
+        &self,
+        arrival: &Arrival,
+        request: &SignedRequest,
+    ) -> Result<Vec<(Arc<SignedRequest>, Purpose)>> {
+        let builder = &self.builder;
+        let mut extras = Vec::new();
+        if self.find_fault(arrival, BankFaultMode::Replay).is_some() {
+            let transfers: Vec<_> = builder.decode_transfers(request).collect();
+            if !transfers[0].is_linked {
+                let replayed = self.regroup_transfers(arrival.bank, &transfers);
+                extras.push((
+                    builder.sign_transfers(arrival.bank, replayed)?,
+                    Purpose::Replay,
+                ));
+            }
+        }
+        if (self.find_fault(arrival, BankFaultMode::BadSignatures)).is_some() {
+            let transfers = builder.build_transfers(arrival, !arrival.seed, read_wall_clock())?;
+            let valid = builder.sign_transfers(arrival.bank, transfers)?;
+            let invalid = builder.corrupt_signature(arrival.bank, &valid)?;
+            extras.push((invalid, Purpose::BadSignature));
+        }
+        Ok(extras)
     }
 
     /// Returns `transfers` and those of the bank's previous request, in reverse order.
@@ -239,7 +198,7 @@ impl BankSet {
 
     async fn read_account(&self, bank: BankId, scheduled_us: u64) -> Result<()> {
         let nonce = TransferId::generate();
-        let request = self.get_bank(bank).client.sign(&Operation::Query {
+        let request = self.builder.get_client(bank).sign(&Operation::Query {
             nonce: nonce.0,
             query: Query::Accounts,
         })?;
@@ -254,69 +213,27 @@ impl BankSet {
         Ok(())
     }
 
-    async fn send_transfers(
-        &self,
-        payer: BankId,
-        transfers: &[Transfer],
-        purpose: Purpose,
-        scheduled_us: u64,
-    ) -> Result<Option<Receipt>> {
-        let request = self.sign_transfers(payer, transfers, purpose)?;
-        Ok(self
-            .submit_transfers(payer, request, transfers, purpose, scheduled_us)
-            .await)
-    }
-
-    fn sign_transfers(
-        &self,
-        payer: BankId,
-        transfers: &[Transfer],
-        purpose: Purpose,
-    ) -> Result<Arc<SignedRequest>> {
-        let mut transfers = transfers.to_vec();
-        for transfer in &mut transfers {
-            transfer.payee = self.offset.convert_to_id(transfer.payee);
-        }
-        let operation = Operation::Transfers(transfers);
-        let mut request = self.get_bank(payer).client.sign(&operation)?;
-        if purpose == Purpose::BadSignature {
-            let Signature(mut signature) = request.signature();
-            signature[32] ^= 1;
-            let submitter = Submitter::Bank(self.offset.convert_to_id(payer));
-            let unsigned = UnsignedRequest::new(submitter, request.public_key(), &operation)?;
-            request = Arc::new(unsigned.with_signature(Signature(signature)));
-        }
-        Ok(request)
-    }
-
-    async fn submit_transfers(
+    fn submit_transfers(
         &self,
         payer: BankId,
         request: Arc<SignedRequest>,
-        transfers: &[Transfer],
         purpose: Purpose,
         scheduled_us: u64,
-    ) -> Option<Receipt> {
-        let calls = transfers
-            .iter()
-            .map(|transfer| TransferCall::new(payer, transfer, purpose));
-        self.submit_request(
-            payer,
-            request,
-            Calls::Transfers(calls.collect()),
-            scheduled_us,
-        )
-        .await
+    ) -> impl Future<Output = Option<Receipt>> {
+        let calls = (self.builder.decode_transfers(&request))
+            .map(|transfer| TransferCall::new(payer, &transfer, purpose))
+            .collect();
+        self.submit_request(payer, request, Calls::Transfers(calls), scheduled_us)
     }
 
-    async fn resolve_transfer(&self, payer: BankId, transfer: &Transfer) -> Result<()> {
+    async fn resolve_transfer(&self, payer: BankId, transfer: Transfer) -> Result<()> {
         let (decision, purpose) = match rand::random_bool(ACCEPT_PROBABILITY) {
             true => (Decision::Accept, Purpose::Accept),
             false => (Decision::Reject, Purpose::Reject),
         };
         let scheduled_us = self.recorder.clock.get_elapsed_us();
         let key = TransferKey {
-            payer: self.offset.convert_to_id(payer),
+            payer: self.builder.offset.convert_to_id(payer),
             id: transfer.id,
         };
         let resolution = Resolution {
@@ -324,21 +241,15 @@ impl BankSet {
             decision,
             created_at: read_wall_clock(),
         };
-        let request = self
-            .get_bank(transfer.payee)
-            .client
-            .sign(&Operation::Resolve(vec![resolution]))?;
+        let client = self.builder.get_client(transfer.payee);
+        let request = client.sign(&Operation::Resolve(vec![resolution]))?;
         let call = TransferCall {
             is_linked: false,
-            ..TransferCall::new(payer, transfer, purpose)
+            ..TransferCall::new(payer, &transfer, purpose)
         };
-        self.submit_request(
-            transfer.payee,
-            request,
-            Calls::Transfers(vec![call]),
-            scheduled_us,
-        )
-        .await;
+        let calls = Calls::Transfers(vec![call]);
+        self.submit_request(transfer.payee, request, calls, scheduled_us)
+            .await;
         Ok(())
     }
 
@@ -350,10 +261,13 @@ impl BankSet {
         calls: Calls,
         scheduled_us: u64,
     ) -> Option<Receipt> {
-        let may_be_invalid =
-            matches!(&calls, Calls::Transfers(it) if it[0].purpose == Purpose::BadSignature);
-        let retries_overloaded =
-            self.settings.retry_overloaded && matches!(calls, Calls::Transfers(_));
+        let purpose = match &calls {
+            Calls::Transfers(calls) => Some(calls[0].purpose),
+            Calls::Read(_) => None,
+        };
+        let may_be_invalid = purpose == Some(Purpose::BadSignature);
+        let retries_overloaded = self.builder.settings.retry_overloaded && purpose.is_some();
+        let is_measured = purpose.is_some_and(Purpose::is_regular) && !self.expect.is_ignored(bank);
         let mut record = self.recorder.open_request(calls, scheduled_us);
         let _permit = if retries_overloaded {
             self.get_bank(bank).in_flight.acquire().await.ok()
@@ -361,7 +275,12 @@ impl BankSet {
             None
         };
         loop {
-            let error = match self.get_bank(bank).client.submit(request.clone()).await {
+            let started_us = self.recorder.clock.get_elapsed_us();
+            let result = self.builder.get_client(bank).submit(request.clone()).await;
+            if is_measured {
+                self.recorder.record_attempt(started_us);
+            }
+            let error = match result {
                 Ok(receipt) => return Some(record.receipt.insert(receipt).clone()),
                 Err(error) => error,
             };

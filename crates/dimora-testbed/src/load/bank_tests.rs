@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint};
 use dimora_types::{BankId, Submitter};
 
-use super::arrivals::{Arrivals, Shard};
+use super::arrivals::Arrivals;
 use super::bank::BankSet;
 use super::recorder::Recorder;
+use super::requests::RequestBuilder;
+use super::shards::plan_shards;
 use crate::clock::RunClock;
 use crate::deployment::BankOffset;
 use crate::history::Response;
@@ -41,14 +43,16 @@ async fn record_overloaded_payment(retry_overloaded: bool) -> Response {
         Client::new(context.clone(), key, config).unwrap()
     });
     let recorder = Recorder::new(RunClock::start_after(Duration::ZERO));
-    let banks = BankSet::new(&scenario, BankOffset(0), clients.into(), recorder.clone());
-    let shard = Shard {
-        index: 0,
-        count: 1,
-        isolated_rank: None,
+    let builder = RequestBuilder {
+        settings: scenario.banks.clone(),
+        offset: BankOffset(0),
+        clients: clients.into(),
     };
-    let arrival = Arrivals::new(&scenario, shard).next().unwrap();
-    let payment = banks.serve_arrival(banks.prepare_arrival(arrival).unwrap());
+    let shards = plan_shards(&scenario, 1, 2);
+    let arrival = Arrivals::new(&scenario, &shards[0]).next().unwrap();
+    let prepared = builder.prepare_arrival(arrival, read_wall_clock()).unwrap();
+    let banks = BankSet::new(&scenario, builder, recorder.clone());
+    let payment = banks.serve_arrival(prepared);
     let _ = tokio::time::timeout(Duration::from_millis(250), payment).await;
     recorder.take_history().transfers[0].exchange.response
 }

@@ -1,67 +1,61 @@
 //! Connects the banks of one region to the nodes over shaped links.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use dimora_transport::{BoxedStream, Channel, ConnectFuture, Connector, Endpoint};
+use dimora_transport::{BoxedStream, Channel, ConnectFuture, Connector, Endpoint, TcpConnector};
 
-use crate::network::{Link, LinkConditions, Reachability, connect_tcp, relay_connection};
-use crate::scenario::Network;
+use crate::network::{Topology, connect_tcp, get_packet_address, relay_connection};
 
 const PIPE_BYTES: usize = 256 << 10;
 
-pub struct RegionConnector {
-    region: usize,
-    /// By node: the link to it, and the link from it.
-    links: Vec<[Arc<Link>; 2]>,
+/// Relays each connection in this process.
+pub struct RelayConnector {
+    pub topology: Arc<Topology>,
+    /// The banks' endpoint in `topology`.
+    pub source: usize,
 }
 
-impl RegionConnector {
-    pub fn new(network: &Network, region: usize) -> Arc<Self> {
-        let build_link = |source: usize, target: usize| {
-            let rtt = network.rtt_ms[source][target].as_milliseconds()
-                + network.bank_rtt_ms.as_milliseconds();
-            let jitter = network.jitter_ms.as_milliseconds() / 2;
-            Link::new(LinkConditions {
-                delay: rtt / 2,
-                jitter,
-                ..LinkConditions::default()
-            })
-        };
-        let node_regions = network.get_node_regions().into_iter();
-        let links =
-            node_regions.map(|other| [build_link(region, other), build_link(other, region)]);
-        Arc::new(Self {
-            region,
-            links: links.collect(),
-        })
-    }
-
-    pub fn set_reachability(&self, reachability: &Reachability) {
-        for (node, [forward, backward]) in self.links.iter().enumerate() {
-            forward.update_conditions(|it| {
-                it.is_blocked = !reachability.can_bank_send(self.region, node)
-            });
-            backward.update_conditions(|it| {
-                it.is_blocked = !reachability.can_bank_receive(self.region, node)
-            });
-        }
-    }
+/// Dials the address that leads through the runner's packet network.
+pub struct PacketConnector {
+    /// The banks' endpoint in that network.
+    pub source: usize,
 }
 
-impl Connector for RegionConnector {
+fn parse_address(endpoint: &Endpoint) -> io::Result<SocketAddr> {
+    endpoint.address.parse().map_err(io::Error::other)
+}
+
+impl Connector for RelayConnector {
     fn connect<'a>(&'a self, endpoint: &'a Endpoint, _channel: Channel) -> ConnectFuture<'a> {
         Box::pin(async move {
-            let address = endpoint.address.parse().map_err(io::Error::other)?;
-            let [forward, backward] = self.links[endpoint.node.index()].clone();
+            let address = parse_address(endpoint)?;
+            let [forward, backward] = self
+                .topology
+                .get_link_pair(self.source, endpoint.node.index());
             forward.cross().await;
             let server = connect_tcp(address).await;
             backward.cross().await;
-            let (server, (client, relay_end)) = (server?, tokio::io::duplex(PIPE_BYTES));
+            let server = server?;
+            let (client, relay_end) = tokio::io::duplex(PIPE_BYTES);
             tokio::spawn(
                 async move { relay_connection(relay_end, server, &forward, &backward).await },
             );
             Ok(Box::new(client) as BoxedStream)
+        })
+    }
+}
+
+impl Connector for PacketConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        Box::pin(async move {
+            let host = get_packet_address(self.source, endpoint.node.index());
+            let routed = Endpoint {
+                address: format!("{host}:{}", parse_address(endpoint)?.port()),
+                ..endpoint.clone()
+            };
+            TcpConnector.connect(&routed, channel).await
         })
     }
 }

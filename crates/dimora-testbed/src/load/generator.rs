@@ -10,22 +10,25 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_client::{Client, ClientConfig, ClusterContext};
-use dimora_types::BankId;
+use dimora_types::{BankId, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::arrivals::{Arrivals, Shard};
+use super::arrivals::Arrivals;
 use super::bank::BankSet;
-use super::connector::RegionConnector;
+use super::connector::{PacketConnector, RelayConnector};
 use super::pool::BankPlacement;
+use super::presign::presign_arrivals;
 use super::recorder::Recorder;
-use super::schedule::start_schedule;
+use super::requests::RequestBuilder;
+use super::schedule::Schedule;
+use super::shards::Shard;
 use crate::child::{read_message, write_message};
 use crate::clock::RunClock;
 use crate::deployment::{BankOffset, Deployment};
 use crate::history::{AccountSnapshot, History};
-use crate::network::{EventLoop, Reachability};
+use crate::network::{EventLoop, Reachability, Topology};
 use crate::scenario::Scenario;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -41,10 +44,20 @@ pub struct GeneratorSetup {
     pub bank_offset: BankOffset,
     pub shard: Shard,
     pub placement: BankPlacement,
+    pub presigning: Option<Presigning>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Presigning {
+    /// The `created_at` of a payment that is scheduled at the start of the load.
+    pub origin: Timestamp,
+    pub thread_count: usize,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum GeneratorCommand {
+    /// Follows once all generators are prepared, because a client closes idle connections.
+    Connect,
     Start(RunClock),
     SetReachability(Reachability),
     Stop,
@@ -52,6 +65,8 @@ pub enum GeneratorCommand {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum GeneratorReport {
+    /// The clients exist, and a presigned load is signed.
+    Prepared,
     /// Every bank of the shard is connected and has read its account.
     Ready(Vec<(BankId, AccountSnapshot)>),
     Progress {
@@ -71,42 +86,45 @@ pub fn run_generator() -> Result<()> {
     };
     let event_loop = EventLoop::start("load")?;
     let runtime = event_loop.handle();
-    let network = scenario.get_network();
-    let connectors: Vec<_> = (0..network.region_count())
-        .map(|it| RegionConnector::new(&network, it))
-        .collect();
-    let clients = runtime.block_on(async { create_clients(&scenario, &setup, &connectors) })?;
-    let banks = setup
-        .shard
-        .list_ranks(scenario.banks.all_ranks())
-        .map(BankId);
-    let openings = futures::stream::iter(banks)
-        .map(|bank| read_opening(bank, &clients[bank.0 as usize - 1]))
+    let topology = Arc::new(Topology::new(&scenario.get_network()));
+    let builder = RequestBuilder {
+        settings: scenario.banks.clone(),
+        offset: setup.bank_offset,
+        clients: runtime.block_on(async { create_clients(&scenario, &setup, &topology) })?,
+    };
+    let arrivals = Arrivals::new(&scenario, &setup.shard);
+    let schedule = match setup.presigning {
+        Some(Presigning {
+            origin,
+            thread_count,
+        }) => Schedule::Presigned(presign_arrivals(arrivals, &builder, origin, thread_count)?),
+        None => Schedule::Unsigned(Box::new(arrivals)),
+    };
+    write_message(&mut stdout(), &GeneratorReport::Prepared)?;
+
+    let GeneratorCommand::Connect = read_message(&mut stdin())? else {
+        bail!("expected Connect")
+    };
+    let openings = futures::stream::iter(setup.shard.list_ranks().map(BankId))
+        .map(|bank| read_opening(bank, builder.get_client(bank)))
         .buffer_unordered(OPENING_READ_CONCURRENCY);
     let openings: Vec<_> = runtime.block_on(openings.try_collect())?;
-    wait_for_standby_connections(
-        openings
-            .iter()
-            .map(|(bank, _)| &clients[bank.0 as usize - 1]),
-    );
+    wait_for_standby_connections(openings.iter().map(|(bank, _)| builder.get_client(*bank)));
     write_message(&mut stdout(), &GeneratorReport::Ready(openings))?;
 
     let GeneratorCommand::Start(clock) = read_message(&mut stdin())? else {
         bail!("expected Start")
     };
     let recorder = Recorder::new(clock);
-    let bank_set = BankSet::new(&scenario, setup.bank_offset, clients, recorder.clone());
-    let arrivals = Arrivals::new(&scenario, setup.shard);
-    start_schedule(arrivals, clock, &bank_set, runtime);
+    let bank_set = BankSet::new(&scenario, builder, recorder.clone());
+    schedule.start(clock, &bank_set, runtime);
     let is_stopped = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
             while let Ok(GeneratorCommand::SetReachability(reachability)) =
                 read_message(&mut stdin())
             {
-                connectors
-                    .iter()
-                    .for_each(|connector| connector.set_reachability(&reachability));
+                topology.set_reachability(&reachability);
             }
             is_stopped.store(true, Ordering::Relaxed);
         });
@@ -135,21 +153,24 @@ pub fn run_generator() -> Result<()> {
 fn create_clients(
     scenario: &Scenario,
     setup: &GeneratorSetup,
-    connectors: &[Arc<RegionConnector>],
+    topology: &Arc<Topology>,
 ) -> Result<Vec<Client>> {
     let deployment = Deployment::open(&PathBuf::from(&setup.directory), setup.bank_offset)?;
     let context = ClusterContext::new(deployment.cluster.clone());
     let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+    let region_count = scenario.get_network().region_count();
     let create_client = |bank: BankId| {
         let mut config = ClientConfig::default();
-        let drawn_region = rng.random_range(0..connectors.len());
-        let region = match setup.placement {
-            BankPlacement::Shaped => {
-                config.connector = connectors[drawn_region].clone();
-                drawn_region
+        let mut region = rng.random_range(0..region_count);
+        let source = topology.get_bank_endpoint(region);
+        match setup.placement {
+            BankPlacement::Relayed => {
+                let topology = topology.clone();
+                config.connector = Arc::new(RelayConnector { topology, source });
             }
-            BankPlacement::Direct { region } => region.unwrap_or(drawn_region),
-        };
+            BankPlacement::Packets => config.connector = Arc::new(PacketConnector { source }),
+            BankPlacement::Direct { region: preferred } => region = preferred.unwrap_or(region),
+        }
         config.region = Some(Deployment::format_region(region));
         Ok(Client::new(
             context.clone(),

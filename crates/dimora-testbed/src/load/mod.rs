@@ -1,8 +1,8 @@
 //! Open-loop load through the client library, with one client and one key per bank.
 //!
-//! The banks are divided among generator processes, because each may connect to every node and a
-//! process has a limited number of file descriptors. A generator has one thread that signs and one
-//! for everything else.
+//! The banks are divided among generator processes, because a thread serves a limited rate and a
+//! process has a limited number of file descriptors. A generator has one thread that signs, unless
+//! the load is presigned, and one for everything else.
 
 mod arrivals;
 mod bank;
@@ -11,10 +11,14 @@ mod bank_tests;
 mod connector;
 mod generator;
 mod pool;
+mod presign;
 mod recorder;
+mod requests;
 mod schedule;
+mod shards;
 #[cfg(test)]
 mod tests;
 
 pub use generator::run_generator;
 pub use pool::{BankPlacement, GeneratorPool};
+pub use presign::{check_presign_age, check_presign_memory};

@@ -3,39 +3,39 @@
 use std::process::Stdio;
 use std::sync::mpsc::{self, Receiver};
 use std::thread::available_parallelism;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_client::read_wall_clock;
 use dimora_node::{get_open_file_limit, raise_open_file_limit};
 
-use super::arrivals::Shard;
-use super::generator::{GeneratorCommand, GeneratorReport, GeneratorSetup};
+use super::generator::{GeneratorCommand, GeneratorReport, GeneratorSetup, Presigning};
+use super::shards::plan_shards;
 use crate::child::ChildProcess;
 use crate::clock::RunClock;
 use crate::deployment::Deployment;
 use crate::history::{AccountSnapshot, History};
 use crate::network::Reachability;
-use crate::scenario::{Action, Interval, Rate, Scenario};
+use crate::scenario::Scenario;
+use crate::thread_usage::{ThreadMeter, ThreadUsage};
 
-const RESERVED_DESCRIPTOR_COUNT: u64 = 128;
-/// The load that keeps one generator about half busy.
-const GENERATOR_REQUESTS_PER_S: f64 = 20_000.0;
-const GENERATOR_TRANSFERS_PER_S: f64 = 250_000.0;
-/// After a fault or a stall of the host, the banks resend and collect a backlog of receipts, which
-/// takes a multiple of the steady load.
-const HEADROOM: f64 = 4.0;
+const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum BankPlacement {
-    /// Each bank is in a region drawn from the seed, behind that region's links.
-    Shaped,
+    /// Each bank is in a region drawn from the seed, behind links that its generator relays.
+    Relayed,
+    /// The same, behind the runner's packet network.
+    Packets,
     /// Banks connect directly. They prefer the nodes of `region`, or of a drawn one.
     Direct { region: Option<usize> },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
-    Connecting,
+    Preparing,
+    Prepared,
     Ready,
     Drained,
     Stopped,
@@ -44,52 +44,18 @@ enum Stage {
 pub struct GeneratorPool {
     processes: Vec<ChildProcess>,
     stages: Vec<Stage>,
+    /// By process, from the start of the load.
+    thread_meters: Vec<ThreadMeter>,
     reports: Receiver<(usize, GeneratorReport)>,
     pub history: History,
     /// Each account before the load, by the bank's id minus 1.
     openings: Vec<AccountSnapshot>,
 }
 
-/// Each generator adds wake-ups, so there are only as many as the peak load needs.
-fn estimate_generator_count(scenario: &Scenario) -> u32 {
-    let default_size = scenario.banks.get_request_size(1);
-    let estimate = |rate: Rate, size: Interval| {
-        rate.peak()
-            * (1.0 / GENERATOR_TRANSFERS_PER_S).max(1.0 / size.mean() / GENERATOR_REQUESTS_PER_S)
-    };
-    let phases = scenario
-        .phases
-        .iter()
-        .map(|it| estimate(it.transfers_per_s, default_size));
-    let events = scenario
-        .events
-        .iter()
-        .filter_map(|event| match &event.action {
-            Action::Traffic(it) => Some(estimate(
-                it.transfers_per_s?,
-                it.size.unwrap_or(default_size),
-            )),
-            _ => None,
-        });
-    ((phases.fold(0.0, f64::max) + events.sum::<f64>()) * scenario.load_factor * HEADROOM).ceil()
-        as u32
-}
-
-/// Returns the first bank, other than the busiest, that has a `traffic` event to itself.
-fn find_isolated_rank(scenario: &Scenario) -> Option<u32> {
-    scenario.events.iter().find_map(|event| {
-        let Action::Traffic(traffic) = &event.action else {
-            return None;
-        };
-        let (first, last) = traffic.payers?.to_range().into_inner();
-        (first == last && first > 1).then_some(first)
-    })
-}
-
+/// Returns a little more than the mean number of payments.
 fn estimate_transfer_count(scenario: &Scenario) -> usize {
-    let phases = scenario.phases.iter();
-    let counts =
-        phases.map(|it| it.transfers_per_s.peak() * it.duration_s.as_seconds().as_secs_f64());
+    let traffic = scenario.list_traffic().into_iter();
+    let counts = traffic.map(|(traffic, window)| traffic.estimate_transfer_count(&window));
     (counts.sum::<f64>() * scenario.load_factor * 1.05) as usize
 }
 
@@ -101,21 +67,19 @@ impl GeneratorPool {
     ) -> Result<Self> {
         // The children inherit the raised limit.
         raise_open_file_limit();
-        let descriptor_count = (get_open_file_limit() as u64)
-            .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
-            .max(1);
-        let connection_count = u64::from(scenario.banks.count) * scenario.node_count() as u64;
-        // The first shard has one bank, so the others must have the descriptors for all.
-        let count = 1 + connection_count.div_ceil(descriptor_count) as u32;
-        let max_count = (available_parallelism()?.get() / 4) as u32;
-        let count = count.max(estimate_generator_count(scenario).min(max_count));
-        let isolated_rank = find_isolated_rank(scenario);
-        let count = count + u32::from(isolated_rank.is_some());
+        let descriptor_count = get_open_file_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+        let max_bank_count = (descriptor_count / scenario.node_count()).max(1);
+        let core_count = available_parallelism()?.get();
+        let shards = plan_shards(scenario, core_count, max_bank_count);
+        let presigning = scenario.is_presigned.then(|| Presigning {
+            origin: read_wall_clock(),
+            thread_count: core_count.div_ceil(shards.len()),
+        });
         let (sender, reports) = mpsc::channel();
         let mut processes = Vec::new();
-        for index in 0..count {
+        for (index, shard) in shards.into_iter().enumerate() {
             let sender = sender.clone();
-            let forward_report = move |report| drop(sender.send((index as usize, report)));
+            let forward_report = move |report| drop(sender.send((index, report)));
             let mut process =
                 ChildProcess::spawn(&["generator".as_ref()], Stdio::inherit(), forward_report)?;
             process.send_command(&GeneratorSetup {
@@ -127,24 +91,22 @@ impl GeneratorPool {
                     .context("--dir is not valid UTF-8")?
                     .to_owned(),
                 bank_offset: deployment.bank_offset,
-                shard: Shard {
-                    index,
-                    count,
-                    isolated_rank,
-                },
+                shard,
                 placement,
+                presigning,
             });
             processes.push(process);
         }
-        let (stages, mut history) = (vec![Stage::Connecting; processes.len()], History::default());
+        let mut history = History::default();
         // Growing a history of gigabytes would copy it while the nodes need the processors.
         let _ = history
             .transfers
             .try_reserve(estimate_transfer_count(scenario));
         let openings = vec![AccountSnapshot::default(); scenario.banks.count as usize];
         Ok(Self {
+            stages: vec![Stage::Preparing; processes.len()],
             processes,
-            stages,
+            thread_meters: Vec::new(),
             reports,
             history,
             openings,
@@ -155,6 +117,7 @@ impl GeneratorPool {
     pub fn poll_reports(&mut self) -> Result<()> {
         for (index, report) in self.reports.try_iter() {
             self.stages[index] = match report {
+                GeneratorReport::Prepared => Stage::Prepared,
                 GeneratorReport::Ready(openings) => {
                     openings
                         .into_iter()
@@ -188,6 +151,10 @@ impl GeneratorPool {
         self.stages.iter().all(|other| *other >= stage)
     }
 
+    pub fn is_prepared(&self) -> bool {
+        self.has_reached(Stage::Prepared)
+    }
+
     pub fn is_ready(&self) -> bool {
         self.has_reached(Stage::Ready)
     }
@@ -206,7 +173,13 @@ impl GeneratorPool {
             .for_each(|process| process.send_command(command));
     }
 
+    pub fn connect_banks(&mut self) {
+        self.broadcast_command(&GeneratorCommand::Connect);
+    }
+
     pub fn start_load(&mut self, clock: RunClock) {
+        let start_meter = |process: &ChildProcess| ThreadMeter::start(&process.read_thread_times());
+        self.thread_meters = self.processes.iter().map(start_meter).collect();
         self.broadcast_command(&GeneratorCommand::Start(clock));
     }
 
@@ -221,6 +194,18 @@ impl GeneratorPool {
     /// Ends the processes. Returns the history, and each account before the load.
     pub fn into_results(self) -> (History, Vec<AccountSnapshot>) {
         (self.history, self.openings)
+    }
+
+    /// Adds the threads' CPU time since the last call to their totals.
+    pub fn measure_threads(&mut self) {
+        for (process, meter) in self.processes.iter().zip(&mut self.thread_meters) {
+            meter.add_sample(&process.read_thread_times());
+        }
+    }
+
+    pub fn list_thread_usages(&self, duration: Duration) -> Vec<ThreadUsage> {
+        let meters = self.thread_meters.iter();
+        meters.flat_map(|it| it.list_usages(duration)).collect()
     }
 
     pub fn read_cpu_s(&self) -> f64 {

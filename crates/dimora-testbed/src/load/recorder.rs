@@ -47,6 +47,13 @@ impl Recorder {
         }
     }
 
+    /// Records that the client library has ended an attempt that began at `started_us`.
+    pub fn record_attempt(&self, started_us: u64) {
+        let duration_us = self.clock.get_elapsed_us() - started_us;
+        let duration_us = duration_us.try_into().unwrap_or(u32::MAX);
+        self.history.lock().attempt_durations_us.push(duration_us);
+    }
+
     /// Replaces the `exchange` of `calls` when the request ends.
     pub fn open_request(self: &Arc<Self>, calls: Calls, scheduled_us: u64) -> OpenRequest {
         let sent_us = self.clock.get_elapsed_us();

@@ -1,16 +1,18 @@
-//! Sends each arrival at its time. A second thread signs slightly ahead, because the signatures of
-//! the busiest bank would otherwise take half of the event loop.
+//! Sends each arrival at its time. Unless the load is presigned, a second thread signs slightly
+//! ahead, because the signatures would otherwise take half of the event loop.
 
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use dimora_client::read_wall_clock;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::arrivals::Arrivals;
-use super::bank::{BankSet, PreparedArrival};
+use super::bank::BankSet;
+use super::requests::PreparedArrival;
 use crate::clock::RunClock;
 use crate::network::sleep_until;
 
@@ -21,17 +23,34 @@ const BATCH_DURATION: Duration = Duration::from_millis(10);
 const BATCH_TRANSFER_COUNT: u32 = 1024;
 const MAX_QUEUED_BATCH_COUNT: usize = 32;
 
-/// Holds references to `bank_set` until the last request has ended.
-pub fn start_schedule(
-    arrivals: Arrivals,
-    clock: RunClock,
-    bank_set: &Arc<BankSet>,
-    runtime: &Handle,
-) {
-    let (sender, receiver) = mpsc::channel(MAX_QUEUED_BATCH_COUNT);
-    let signing_set = bank_set.clone();
-    thread::spawn(move || exit_on_error(sign_arrivals(arrivals, clock, &signing_set, &sender)));
-    runtime.spawn(send_arrivals(receiver, clock, bank_set.clone()));
+pub enum Schedule {
+    Unsigned(Box<Arrivals>),
+    Presigned(Vec<PreparedArrival>),
+}
+
+impl Schedule {
+    /// Holds references to `bank_set` until the last request has ended.
+    pub fn start(self, clock: RunClock, bank_set: &Arc<BankSet>, runtime: &Handle) {
+        let bank_set = bank_set.clone();
+        match self {
+            Self::Presigned(arrivals) => {
+                runtime.spawn(async move { send_arrivals(arrivals, clock, &bank_set).await });
+            }
+            Self::Unsigned(arrivals) => {
+                let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCH_COUNT);
+                let signing_set = bank_set.clone();
+                let sign = move || sign_arrivals(*arrivals, clock, &signing_set, &sender);
+                let builder = thread::Builder::new().name("sign".to_owned());
+                let result = builder.spawn(|| exit_on_error(sign()));
+                exit_on_error(result.map(drop).map_err(Into::into));
+                runtime.spawn(async move {
+                    while let Some(batch) = batches.recv().await {
+                        send_arrivals(batch, clock, &bank_set).await;
+                    }
+                });
+            }
+        }
+    }
 }
 
 fn sign_arrivals(
@@ -48,7 +67,11 @@ fn sign_arrivals(
             && let Some(arrival) = arrivals.next_if(|it| it.time < start + BATCH_DURATION)
         {
             transfer_count += arrival.transfer_count;
-            batch.push(bank_set.prepare_arrival(arrival)?);
+            batch.push(
+                bank_set
+                    .builder
+                    .prepare_arrival(arrival, read_wall_clock())?,
+            );
         }
         if sender.blocking_send(batch).is_err() {
             break;
@@ -57,17 +80,11 @@ fn sign_arrivals(
     Ok(())
 }
 
-async fn send_arrivals(
-    mut batches: mpsc::Receiver<Vec<PreparedArrival>>,
-    clock: RunClock,
-    bank_set: Arc<BankSet>,
-) {
-    while let Some(batch) = batches.recv().await {
-        for prepared in batch {
-            sleep_until(Instant::now() + clock.get_remaining(prepared.arrival.time)).await;
-            let bank_set = bank_set.clone();
-            tokio::spawn(async move { exit_on_error(bank_set.serve_arrival(prepared).await) });
-        }
+async fn send_arrivals(arrivals: Vec<PreparedArrival>, clock: RunClock, bank_set: &Arc<BankSet>) {
+    for prepared in arrivals {
+        sleep_until(Instant::now() + clock.get_remaining(prepared.arrival.time)).await;
+        let bank_set = bank_set.clone();
+        tokio::spawn(async move { exit_on_error(bank_set.serve_arrival(prepared).await) });
     }
 }
 

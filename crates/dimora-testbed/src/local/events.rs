@@ -10,7 +10,7 @@ use super::faults::ActiveEvent;
 use super::process::NodeProcess;
 use super::selection::SelectionContext;
 use crate::fault_log::Fault;
-use crate::network::Partition;
+use crate::network::{Impairment, Partition};
 use crate::runner::ClusterUnderTest;
 use crate::scenario::{Action, Event, NodeSelection, Selector};
 
@@ -111,15 +111,19 @@ impl LocalCluster {
                 to,
                 delay_ms,
                 mbit_s,
+                loss_percent,
             } => {
-                let targets = context.resolve_targets(&event.nodes, to)?;
-                if let Some(network) = &mut self.network {
-                    network.add_impairment(
-                        id,
-                        (nodes, &targets),
-                        delay_ms.as_milliseconds(),
-                        mbit_s.map(|it| it.0),
-                    );
+                let is_wide = |it: &Selector| matches!(it, Selector::All | Selector::Others);
+                let impairment = Impairment {
+                    sources: nodes,
+                    targets: &context.resolve_targets(&event.nodes, to)?,
+                    includes_banks: to.0.iter().any(is_wide),
+                    delay: delay_ms.as_milliseconds(),
+                    mbit_s: mbit_s.map(|it| it.0),
+                    loss_ratio: loss_percent.as_ratio(),
+                };
+                if let Some(shaper) = &mut self.shaper {
+                    shaper.topology.add_impairment(id, &impairment);
                 }
             }
             Action::Withhold { to } => {
@@ -142,8 +146,8 @@ impl LocalCluster {
         // The log changes first, so that no receipt can precede the recorded end of an outage.
         self.update_fault_log();
         self.apply_active_events()?;
-        if let Some(network) = &mut self.network {
-            network.remove_impairment(id);
+        if let Some(shaper) = &mut self.shaper {
+            shaper.topology.remove_impairment(id);
         }
         match event.action {
             Action::Kill {} | Action::PowerLoss {} => self.start_nodes(&event.nodes),

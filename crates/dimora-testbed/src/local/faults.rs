@@ -178,8 +178,8 @@ impl LocalCluster {
             let faults = self.build_node_faults(node)?;
             self.nodes[node].set_faults(faults);
         }
-        if let Some(network) = &self.network {
-            network.set_reachability(&self.get_reachability());
+        if let Some(shaper) = &self.shaper {
+            shaper.topology.set_reachability(&self.get_reachability());
         }
         self.apply_suspensions();
         self.update_fault_log();

@@ -1,6 +1,6 @@
 //! A cluster of child processes on this host, with real sockets and data directories.
 //!
-//! Dropping it kills every node and closes every proxy.
+//! Dropping it kills every node and closes every link.
 
 mod disk_events;
 mod events;
@@ -12,6 +12,7 @@ mod shutdown;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use dimora_types::{Height, ReplicaStatus, Role};
@@ -27,7 +28,7 @@ use crate::deployment::Deployment;
 use crate::fault_log::FaultLog;
 use crate::history::AccountSnapshot;
 use crate::load::BankPlacement;
-use crate::network::{PeerNetwork, Reachability};
+use crate::network::{ForwarderStatistics, Reachability, Shaper};
 use crate::node::{NodeFaults, NodeReport, NodeSetup};
 use crate::report::ClusterSample;
 use crate::runner::{Audit, ClusterUnderTest};
@@ -37,7 +38,7 @@ use crate::terms::ViewLog;
 pub struct LocalCluster {
     scenario: Scenario,
     nodes: Vec<NodeProcess>,
-    network: Option<PeerNetwork>,
+    shaper: Option<Shaper>,
     deployment: Deployment,
     clock: Option<RunClock>,
     rng: ChaCha8Rng,
@@ -67,33 +68,27 @@ impl LocalCluster {
             .iter()
             .map(TcpSocket::local_addr)
             .collect::<Result<_, _>>()?;
-        let network = scenario
-            .needs_link_shaping()
-            .then(|| PeerNetwork::start(&scenario.get_network(), &addresses));
-        let network = network
-            .transpose()
-            .context("cannot start the link proxies")?;
-        let get_route = |source, target| {
-            Some(
-                network
-                    .as_ref()?
-                    .get_proxy_address(source, target)?
-                    .to_string(),
-            )
+        let shaper = (scenario.needs_link_shaping())
+            .then(|| Shaper::start(scenario, &addresses))
+            .transpose()?;
+        let get_route = |source, target: usize| {
+            let route = (shaper.as_ref()?).get_route(source, target, addresses[target].port());
+            route.map(|address| address.to_string())
         };
+        let listen_host = (shaper.as_ref()).map_or(Ipv4Addr::LOCALHOST, Shaper::get_listen_host);
         let texts: Vec<_> = addresses.iter().map(ToString::to_string).collect();
         let deployment = Deployment::create(directory, scenario, &texts, get_route)?;
         let has_action =
             |is_match: fn(&Action) -> bool| scenario.events.iter().any(|it| is_match(&it.action));
         let mut nodes = Vec::new();
-        for (index, listen_address) in texts.into_iter().enumerate() {
+        for (index, address) in addresses.iter().enumerate() {
             let config_path = deployment.get_node_path(index, "node.toml");
             let setup = NodeSetup {
                 config_path: config_path
                     .to_str()
                     .context("--dir is not valid UTF-8")?
                     .to_owned(),
-                listen_address,
+                listen_address: format!("{listen_host}:{}", address.port()),
                 seed: scenario.seed.wrapping_add(index as u64),
                 can_lose_power: has_action(|action| matches!(action, Action::PowerLoss {})),
                 can_be_hostile: has_action(Action::is_hostile),
@@ -110,7 +105,7 @@ impl LocalCluster {
         Ok(Self {
             scenario: scenario.clone(),
             nodes,
-            network,
+            shaper,
             deployment,
             clock: None,
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
@@ -131,6 +126,10 @@ impl LocalCluster {
         0..self.nodes.len()
     }
 
+    fn take_forwarder_statistics(&self) -> Option<ForwarderStatistics> {
+        self.shaper.as_ref()?.take_forwarder_statistics()
+    }
+
     fn handle_report(&mut self, report: NodeReport) {
         let now_us = self.get_elapsed_us();
         match report {
@@ -149,8 +148,10 @@ impl ClusterUnderTest for LocalCluster {
     }
 
     fn bank_placement(&self) -> BankPlacement {
-        if self.network.is_some() {
-            BankPlacement::Shaped
+        if self.scenario.needs_packets() {
+            BankPlacement::Packets
+        } else if self.shaper.is_some() {
+            BankPlacement::Relayed
         } else {
             BankPlacement::Direct { region: None }
         }
@@ -159,6 +160,14 @@ impl ClusterUnderTest for LocalCluster {
     fn set_clock(&mut self, clock: RunClock) {
         self.clock = Some(clock);
         self.nodes.iter_mut().for_each(NodeProcess::reset_usage);
+        // The report leaves out the packets of the banks' handshakes.
+        self.take_forwarder_statistics();
+    }
+
+    fn end_load(&mut self, duration: Duration) {
+        for node in &mut self.nodes {
+            node.finish_thread_usage(duration);
+        }
     }
 
     fn poll_nodes(&mut self) -> Result<()> {

@@ -14,6 +14,7 @@ use crate::child::ChildProcess;
 use crate::node::{NodeCommand, NodeFaults, NodeReport, NodeSetup};
 use crate::process_usage::ProcessUsage;
 use crate::report::NodeUsage;
+use crate::thread_usage::ThreadMeter;
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A status that is older than this is from a node that is paused or deadlocked.
@@ -36,6 +37,8 @@ pub struct NodeProcess {
     /// The totals of the processes that have ended, less what was used before the load.
     past_usage: NodeUsage,
     initial_sent_bytes: u64,
+    /// Set during the load.
+    thread_meter: Option<ThreadMeter>,
 }
 
 impl NodeProcess {
@@ -50,6 +53,7 @@ impl NodeProcess {
             incarnation: None,
             past_usage,
             initial_sent_bytes: 0,
+            thread_meter: None,
         }
     }
 
@@ -200,6 +204,9 @@ impl NodeProcess {
             .process
             .read_usage()
             .unwrap_or(incarnation.usage);
+        if let Some(meter) = &mut self.thread_meter {
+            meter.add_sample(&incarnation.process.read_thread_times());
+        }
         incarnation.usage.rss_mib
     }
 
@@ -209,6 +216,15 @@ impl NodeProcess {
         if let Some(incarnation) = &self.incarnation {
             (self.past_usage.cpu_s, self.initial_sent_bytes) =
                 (-incarnation.usage.cpu_s, incarnation.sent_bytes);
+            self.thread_meter = Some(ThreadMeter::start(&incarnation.process.read_thread_times()));
+        }
+    }
+
+    /// Ends the measurement of the threads, which began `duration` ago with [`Self::reset_usage`].
+    pub fn finish_thread_usage(&mut self, duration: Duration) {
+        self.measure_usage();
+        if let Some(meter) = self.thread_meter.take() {
+            self.past_usage.threads = meter.list_usages(duration);
         }
     }
 

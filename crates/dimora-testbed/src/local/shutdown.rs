@@ -24,6 +24,7 @@ impl LocalCluster {
         openings: &[AccountSnapshot],
         violations: &Violations,
     ) -> Result<Audit> {
+        let forwarder = self.take_forwarder_statistics();
         let mut usages = Vec::new();
         for node in &mut self.nodes {
             node.measure_usage();
@@ -64,6 +65,7 @@ impl LocalCluster {
         let observations = Observations {
             faults,
             nodes: usages,
+            forwarder,
             ..Observations::default()
         };
         Ok(Audit {

@@ -8,8 +8,10 @@ use tokio::sync::watch;
 
 use super::event_loop::sleep_until;
 
-/// How far a sender may run ahead of a bandwidth limit before its socket is no longer read.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(2);
+/// How far a stream may run ahead of a bandwidth limit before its socket is no longer read.
+const MAX_STREAM_QUEUE_DELAY: Duration = Duration::from_millis(2);
+/// The buffer in front of a bandwidth limit. A packet that would wait longer is dropped.
+const MAX_PACKET_QUEUE_DELAY: Duration = Duration::from_millis(50);
 const MIN_CHUNK_BYTES: usize = 1024;
 const MAX_CHUNK_BYTES: usize = 64 * 1024;
 
@@ -43,9 +45,11 @@ pub struct LinkConditions {
     /// The upper bound of a uniformly random addition to `delay`.
     pub jitter: Duration,
     pub capacities: Vec<Arc<Capacity>>,
-    /// A blocked link delivers nothing, not even the end of a stream. As with TCP, a connection
-    /// that outlives the block loses no data.
+    /// A blocked link drops packets. Of a stream it delivers nothing, not even the end; as with
+    /// TCP, a connection that outlives the block loses no data.
     pub is_blocked: bool,
+    /// The probability that a packet is dropped. It does not apply to a stream.
+    pub loss_ratio: f64,
 }
 
 pub(super) struct Transmission {
@@ -91,9 +95,24 @@ impl Link {
             .map(|it| it.reserve_bytes(byte_count, now));
         let sent_at = ends.fold(now, Instant::max);
         Transmission {
-            resume_at: now + (sent_at - now).saturating_sub(MAX_QUEUE_DELAY),
+            resume_at: now + (sent_at - now).saturating_sub(MAX_STREAM_QUEUE_DELAY),
             arrival: sent_at + conditions.delay + conditions.jitter.mul_f64(rand::random()),
         }
+    }
+
+    /// Returns when a packet that is sent now arrives, or `None` if it is dropped.
+    pub(super) fn transmit_packet(&self, byte_count: usize) -> Option<Instant> {
+        let conditions = self.conditions.borrow();
+        let latest_start = Instant::now() + MAX_PACKET_QUEUE_DELAY;
+        let is_full = |capacity: &Arc<Capacity>| *capacity.idle_at.lock() > latest_start;
+        if conditions.is_blocked || conditions.capacities.iter().any(is_full) {
+            return None;
+        }
+        let is_lost = rand::random_bool(conditions.loss_ratio);
+        drop(conditions);
+        // A lost packet has used the bandwidth too.
+        let arrival = self.transmit_bytes(byte_count).arrival;
+        (!is_lost).then_some(arrival)
     }
 
     /// Waits as long as a packet of the TCP handshake needs to cross the link.

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::timeout;
 
-use super::link::Capacity;
+use super::link::{Capacity, Link, LinkConditions};
 use super::*;
+use crate::scenario::Network;
 
 static EVENT_LOOP: LazyLock<EventLoop> = LazyLock::new(|| EventLoop::start("test").unwrap());
 
@@ -26,7 +27,7 @@ async fn data_arrives_in_order_and_no_sooner_than_delay_and_bandwidth_allow() {
         delay: Duration::from_millis(20),
         jitter: Duration::from_millis(5),
         capacities: vec![Capacity::new(8.0)],
-        is_blocked: false,
+        ..LinkConditions::default()
     });
     let expected_bytes: Vec<u8> = (0..100_000u32).map(|index| (index % 251) as u8).collect();
     let (start, sent_bytes) = (Instant::now(), expected_bytes.clone());
@@ -73,6 +74,50 @@ async fn timer_wakes_every_task_and_none_early() {
     )
     .await;
     assert_eq!(results.unwrap().unwrap(), [true; 200]);
+}
+
+#[test]
+fn full_queue_drops_packets() {
+    let link = Link::new(LinkConditions {
+        capacities: vec![Capacity::new(0.0001)],
+        ..LinkConditions::default()
+    });
+    // The first packet takes two minutes.
+    assert!(link.transmit_packet(1500).is_some());
+    assert!(link.transmit_packet(1).is_none());
+}
+
+#[test]
+fn loss_of_an_event_applies_both_ways_and_to_banks_only_if_it_includes_them() {
+    let mut topology = Topology::new(&Network::build_loopback(3));
+    let list_lossy_links = |topology: &Topology| {
+        let mut lossy_links = Vec::new();
+        for source in 0..topology.endpoint_count() {
+            let links = topology.list_links(source);
+            let lossy = links.filter(|(_, link)| link.transmit_packet(1).is_none());
+            lossy_links.extend(lossy.map(|(target, _)| (source, target)));
+        }
+        lossy_links
+    };
+    let mut impairment = Impairment {
+        sources: &[0],
+        targets: &[1],
+        includes_banks: false,
+        delay: Duration::ZERO,
+        mbit_s: None,
+        loss_ratio: 1.0,
+    };
+    topology.add_impairment(0, &impairment);
+    assert_eq!(list_lossy_links(&topology), [(0, 1), (1, 0)]);
+    impairment.includes_banks = true;
+    topology.add_impairment(1, &impairment);
+    topology.remove_impairment(0);
+    assert_eq!(
+        list_lossy_links(&topology),
+        [(0, 1), (0, 3), (1, 0), (3, 0)]
+    );
+    topology.remove_impairment(1);
+    assert_eq!(list_lossy_links(&topology), []);
 }
 
 fn build_reachability(sides: &[&[usize]], is_one_way: bool) -> Reachability {

@@ -1,12 +1,17 @@
 //! Computes the report from the history and the runner's observations.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use dimora_types::{BankId, TransferStatus, ViewEndKind};
 
-use super::{BankWait, Latency, Observations, Report, TransferCounts, latency, replacements};
+use super::recovery::find_recovery_ms;
+use super::{
+    BankWait, ForwarderReport, Latency, Observations, Report, TransferCounts, latency, replacements,
+};
 use crate::history::{Exchange, History, Purpose, Response, convert_to_ms, convert_to_s};
-use crate::scenario::Scenario;
+use crate::network::ForwarderStatistics;
+use crate::scenario::{Quantity, Scenario};
 use crate::terms::Term;
 
 const WORST_BANK_COUNT: usize = 10;
@@ -19,16 +24,10 @@ impl Report {
         terms: &[Term],
         observed: Observations,
     ) -> Self {
-        let is_ignored = |bank: BankId| {
-            scenario
-                .expect
-                .ignored_ranks
-                .is_some_and(|it| it.contains(bank.0))
-        };
         let measured: Vec<(BankId, &Exchange)> = history
             .list_write_requests()
             .map(|call| (call.sender(), &call.exchange))
-            .filter(|(bank, _)| !is_ignored(*bank))
+            .filter(|(bank, _)| !scenario.expect.is_ignored(*bank))
             .collect();
         let answered = history
             .list_write_requests()
@@ -48,6 +47,8 @@ impl Report {
         let lateness_us = history
             .list_exchanges()
             .map(|(_, it)| it.sent_us.saturating_sub(it.scheduled_us));
+        let node_threads = observed.nodes.iter().flat_map(|node| &node.threads);
+        let node_busy_percent = node_threads.fold(0.0, |sum, it| sum + it.busy_percent);
         let reads = history.reads.iter();
         let list_view_ends =
             |kind| replacements::list_view_ends(kind, terms, history, &observed.faults);
@@ -74,8 +75,47 @@ impl Report {
             quorum_outages: replacements::list_quorum_outages(history, &observed.faults),
             events: observed.events,
             testbed_cpu_s: observed.testbed_cpu_s,
+            is_presigned: scenario.is_presigned,
+            goodput_per_s: measure_goodput_per_s(scenario, history),
+            attempt_ms: Latency::measure(
+                history.attempt_durations_us.iter().map(|it| u64::from(*it)),
+            ),
+            recovery_ms: find_recovery_ms(scenario, measured.iter().map(|(_, it)| *it)),
+            node_cores: node_busy_percent.round() / 100.0,
+            generator_threads: observed.generator_threads,
+            forwarder: observed.forwarder.map(ForwarderReport::from),
         }
     }
+}
+
+impl From<ForwarderStatistics> for ForwarderReport {
+    fn from(statistics: ForwarderStatistics) -> Self {
+        let get_lateness_ms = |it| convert_to_ms(statistics.lateness_us.value_at_quantile(it));
+        let [p50, p99, max] = [0.5, 0.99, 1.0].map(get_lateness_ms);
+        Self {
+            lateness_ms: Latency { p50, p99, max },
+            packet_count: statistics.packet_count,
+            dropped_percent: compute_percent(statistics.dropped_count, statistics.packet_count),
+        }
+    }
+}
+
+/// Returns 0 if `total_count` is 0.
+pub(super) fn compute_percent(count: u64, total_count: u64) -> f64 {
+    100.0 * count as f64 / total_count.max(1) as f64
+}
+
+fn measure_goodput_per_s(scenario: &Scenario, history: &History) -> f64 {
+    let [start, end] = match scenario.expect.goodput_window_s {
+        Some(window_s) => window_s.map(Quantity::as_seconds),
+        None => [Duration::ZERO, scenario.load_duration()],
+    };
+    let saved = history.transfers.iter().filter(|call| {
+        call.purpose == Purpose::Payment
+            && call.result.is_some()
+            && (start..end).contains(&Duration::from_micros(call.exchange.ended_us))
+    });
+    (saved.count() as f64 / (end - start).as_secs_f64()).round()
 }
 
 fn count_transfers(history: &History) -> TransferCounts {

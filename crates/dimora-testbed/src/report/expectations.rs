@@ -1,5 +1,6 @@
 //! Compares a report with the scenario's `[expect]` table.
 
+use super::build::compute_percent;
 use super::{QuorumOutage, Report};
 use crate::checker::{ViolationKind, Violations};
 use crate::scenario::{Quantity, Scenario};
@@ -40,9 +41,7 @@ fn find_max_resume_ms(outages: &[QuorumOutage]) -> f64 {
 
 pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Violations) {
     let expect = &scenario.expect;
-    let min_saved_per_s = expect
-        .min_saved_per_s
-        .map(|rate| Quantity(rate.0 * scenario.load_factor));
+    let scale_rate = |rate: Option<Quantity>| rate.map(|it| Quantity(it.0 * scenario.load_factor));
     let Report {
         replacements,
         quorum_outages: outages,
@@ -77,7 +76,11 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
         ),
         ("max_p50_ms", expect.max_p50_ms, report.latency_ms.p50),
         ("max_p99_ms", expect.max_p99_ms, report.latency_ms.p99),
-        ("min_saved_per_s", min_saved_per_s, report.saved_per_s),
+        (
+            "min_saved_per_s",
+            scale_rate(expect.min_saved_per_s),
+            report.saved_per_s,
+        ),
         ("max_stall_ms", expect.max_stall_ms, stall_ms),
         ("max_detection_ms", expect.max_detection_ms, detection_ms),
         ("max_resume_ms", expect.max_resume_ms, resume_ms),
@@ -87,6 +90,27 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
             find_max(outages.iter().map(get_refusal_ms)),
         ),
         ("max_rss_mib", expect.max_rss_mib, rss_mib),
+        ("max_node_cores", expect.max_node_cores, report.node_cores),
+        (
+            "max_rejected_percent",
+            expect.max_rejected_percent.map(|it| Quantity(it.0)),
+            compute_percent(report.transfers.rejected, report.transfers.submitted),
+        ),
+        (
+            "min_goodput_per_s",
+            scale_rate(expect.min_goodput_per_s),
+            report.goodput_per_s,
+        ),
+        (
+            "max_attempt_p99_ms",
+            expect.max_attempt_p99_ms,
+            report.attempt_ms.p99,
+        ),
+        (
+            "max_recovery_ms",
+            expect.max_recovery_ms,
+            report.recovery_ms.unwrap_or(f64::INFINITY),
+        ),
     ] {
         let Some(limit) = limit.map(|limit| limit.0) else {
             continue;

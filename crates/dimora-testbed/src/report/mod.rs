@@ -5,6 +5,7 @@ mod expectations;
 mod html;
 mod latency;
 mod plot;
+mod recovery;
 mod replacements;
 mod summary;
 #[cfg(test)]
@@ -18,6 +19,8 @@ pub use html::render_html;
 pub use latency::Latency;
 
 use crate::fault_log::FaultLog;
+use crate::network::ForwarderStatistics;
+use crate::thread_usage::ThreadUsage;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -41,6 +44,26 @@ pub struct Report {
     pub events: Vec<FiredEvent>,
     /// CPU time of the load generators and the link shaper.
     pub testbed_cpu_s: f64,
+    pub is_presigned: bool,
+    /// Payments whose receipt arrived during the load, or during `expect.goodput_window_s`.
+    pub goodput_per_s: f64,
+    /// From each submission to the client library until its receipt, refusal or timeout.
+    pub attempt_ms: Latency,
+    pub recovery_ms: Option<f64>,
+    /// The sum of `busy_percent` over the threads of all nodes, in cores.
+    pub node_cores: f64,
+    pub generator_threads: Vec<ThreadUsage>,
+    /// `None` unless the links carry real packets.
+    pub forwarder: Option<ForwarderReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ForwarderReport {
+    /// What the testbed added to each packet's delay.
+    pub lateness_ms: Latency,
+    pub packet_count: u64,
+    /// By the scenario's loss, partitions and full queues.
+    pub dropped_percent: f64,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -102,6 +125,7 @@ pub struct NodeUsage {
     pub peak_rss_mib: f64,
     pub sent_bytes: u64,
     pub disk_bytes: u64,
+    pub threads: Vec<ThreadUsage>,
 }
 
 #[derive(Debug, Serialize)]
@@ -133,6 +157,8 @@ pub struct Observations {
     pub samples: Vec<ClusterSample>,
     pub nodes: Vec<NodeUsage>,
     pub testbed_cpu_s: f64,
+    pub generator_threads: Vec<ThreadUsage>,
+    pub forwarder: Option<ForwarderStatistics>,
 }
 
 impl Report {

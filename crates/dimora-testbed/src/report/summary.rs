@@ -3,11 +3,19 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{Latency, NodeUsage, QuorumOutage, Replacement, Report};
+use crate::thread_usage::ThreadUsage;
 
 const MAX_LISTED_BANK_COUNT: usize = 5;
 
 fn format_optional_ms(value_ms: Option<f64>) -> String {
     value_ms.map_or("-".to_owned(), |value_ms| format!("{value_ms:.0} ms"))
+}
+
+fn format_busiest_thread<'a>(threads: impl Iterator<Item = &'a ThreadUsage>) -> String {
+    let busiest = threads.max_by(|left, right| left.busy_percent.total_cmp(&right.busy_percent));
+    busiest.map_or("-".to_owned(), |it| {
+        format!("{} {:.0}%", it.name, it.busy_percent)
+    })
 }
 
 impl Display for Latency {
@@ -86,11 +94,24 @@ impl Display for Report {
             ),
         )?;
         let (saved, signed) = (self.saved_per_s, self.signed_requests_per_s);
+        let kind = if self.is_presigned {
+            "presigned"
+        } else {
+            "signed"
+        };
         write_row(
             "throughput",
-            &format_args!("{saved} transfers/s in {signed} signed requests/s"),
+            &format_args!("{saved} transfers/s in {signed} {kind} requests/s"),
+        )?;
+        write_row(
+            "goodput",
+            &format_args!("{} transfers/s", self.goodput_per_s),
         )?;
         write_row("latency", &self.latency_ms)?;
+        write_row("attempts", &self.attempt_ms)?;
+        if self.recovery_ms.is_some() {
+            write_row("recovery", &format_optional_ms(self.recovery_ms))?;
+        }
         let (rank, wait_ms) = (self.worst_bank.rank, self.worst_bank.max_wait_ms);
         write_row(
             "worst bank",
@@ -122,7 +143,7 @@ impl Display for Report {
                 "nodes",
                 &format_args!(
                     "{cpu_s:.1} CPU s ({:.1} cores), peak {rss_mib:.0} MiB per node, {sent_mb:.0} MB sent, {disk_mb:.0} MB on disk",
-                    cpu_s / duration_s
+                    self.node_cores
                 ),
             )?;
         }
@@ -134,6 +155,23 @@ impl Display for Report {
             "testbed",
             &format_args!("{cores:.1} cores, generator lateness p99 {lateness_ms} ms"),
         )?;
+        write_row(
+            "threads",
+            &format_args!(
+                "busiest of a node: {}, of a generator: {}",
+                format_busiest_thread(self.nodes.iter().flat_map(|node| &node.threads)),
+                format_busiest_thread(self.generator_threads.iter())
+            ),
+        )?;
+        if let Some(forwarder) = &self.forwarder {
+            write_row(
+                "packets",
+                &format_args!(
+                    "{} sent, {:.2}% dropped, forwarder lateness p99 {} ms",
+                    forwarder.packet_count, forwarder.dropped_percent, forwarder.lateness_ms.p99
+                ),
+            )?;
+        }
         self.violations
             .iter()
             .try_for_each(|it| write_row("violation", it))?;

@@ -1,8 +1,12 @@
 //! Reports of small histories that are written by hand.
 
-use dimora_types::{Amount, BankId, Currency, Rule, Timestamp, Transfer, TransferId, View};
+use dimora_types::{
+    Amount, BankId, Currency, RejectReason, Rule, Timestamp, Transfer, TransferId, TransferResult,
+    TransferStatus, View,
+};
 
 use super::*;
+use crate::checker::Violations;
 use crate::history::{Exchange, History, Purpose, Response, TransferCall};
 use crate::scenario::Scenario;
 use crate::terms::{Term, TermEnd};
@@ -46,6 +50,59 @@ fn refused_request_counts_with_the_time_until_its_refusal() {
         (report.timeline[2].refused, report.timeline[2].max_ms),
         (1, 2500.0)
     );
+}
+
+/// Returns the violations of `expect_keys` by a load of 2 s with four payments: one is rejected,
+/// and they end at 0.5, 1.5, 2.5 and 3.5 s after attempts of 400 ms.
+fn list_unmet_expectations(expect_keys: &str) -> Vec<String> {
+    let text = format!("phase = [{{ duration_s = 2 }}]\nexpect = {{ {expect_keys} }}");
+    let scenario = Scenario::parse(&text).unwrap();
+    let mut history = History::default();
+    for index in 0..4 {
+        let mut call = build_refused_history(index * 1_000_000 + 500_000).transfers[0];
+        call.exchange.response = Response::Receipt {
+            height: index,
+            index: 0,
+        };
+        let status = match index {
+            0 => TransferStatus::Rejected(RejectReason::InsufficientFunds),
+            _ => TransferStatus::Settled,
+        };
+        call.result = Some(TransferResult {
+            status,
+            height: index,
+            is_duplicate: false,
+            is_replay: false,
+        });
+        history.transfers.push(call);
+        history.attempt_durations_us.push(400_000);
+    }
+    let report = Report::build(&scenario, &history, &[], Observations::default());
+    let violations = Violations::default();
+    check_expectations(&scenario, &report, &violations);
+    violations.list_messages()
+}
+
+#[test]
+fn limits_on_rejections_goodput_attempts_and_recovery_are_checked() {
+    let met_keys = "max_rejected_percent = 25, min_goodput_per_s = 1, max_attempt_p99_ms = 400";
+    assert_eq!(list_unmet_expectations(met_keys), [""; 0]);
+    for (keys, expected_message) in [
+        ("max_rejected_percent = 24", "is 24, and the run had 25"),
+        ("min_goodput_per_s = 2", "is 2, and the run had 1"),
+        (
+            "min_goodput_per_s = 6, goodput_window_s = [2.4, 2.6]",
+            "is 6, and the run had 5",
+        ),
+        ("max_attempt_p99_ms = 399", "is 399, and the run had 400"),
+        ("max_recovery_ms = 9000", "is 9000, and the run had inf"),
+    ] {
+        let messages = list_unmet_expectations(keys);
+        assert!(
+            messages.len() == 1 && messages[0].ends_with(expected_message),
+            "{messages:?}"
+        );
+    }
 }
 
 #[test]

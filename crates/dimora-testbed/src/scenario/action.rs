@@ -6,8 +6,7 @@ use anyhow::{Result, ensure};
 use dimora_sim::adversary::coalition::Attack;
 use serde::Deserialize;
 
-use super::banks::validate_request_size;
-use super::{Interval, NodeSelection, Quantity, Rate, Scenario};
+use super::{Interval, NodeSelection, Percent, Quantity, Scenario, Traffic};
 
 /// Variants without parameters keep their braces, or serde would ignore unknown keys in them.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -45,6 +44,8 @@ pub enum Action {
         #[serde(default)]
         delay_ms: Quantity,
         mbit_s: Option<Quantity>,
+        #[serde(default)]
+        loss_percent: Percent,
     },
     Throttle {
         ratio: Quantity,
@@ -93,19 +94,6 @@ pub enum Action {
         payers: Option<Interval>,
         mode: BankFaultMode,
     },
-}
-
-/// Load in addition to the phases.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Traffic {
-    pub payers: Option<Interval>,
-    pub payees: Option<Interval>,
-    pub transfers_per_s: Option<Rate>,
-    /// Transfers that are all scheduled at the start of the event.
-    pub transfer_count: Option<u32>,
-    pub size: Option<Interval>,
-    pub reads_per_s: Option<Rate>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -191,23 +179,6 @@ impl Action {
             Self::Traffic(traffic) => traffic.validate(scenario)?,
             _ => {}
         }
-        Ok(())
-    }
-}
-
-impl Traffic {
-    fn validate(&self, scenario: &Scenario) -> Result<()> {
-        scenario.banks.validate_ranks("payers", self.payers)?;
-        scenario.banks.validate_ranks("payees", self.payees)?;
-        self.size.map(validate_request_size).transpose()?;
-        ensure!(
-            self.transfers_per_s.is_none() || self.transfer_count.is_none(),
-            "transfers_per_s and transfer_count exclude each other"
-        );
-        ensure!(
-            self.transfers_per_s.or(self.reads_per_s).is_some() || self.transfer_count.is_some(),
-            "traffic needs transfers_per_s, transfer_count or reads_per_s"
-        );
         Ok(())
     }
 }

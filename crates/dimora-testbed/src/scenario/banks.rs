@@ -86,6 +86,15 @@ impl Banks {
         entry.map_or(Interval { first: 1, last: 1 }, |entry| entry.size)
     }
 
+    /// Returns each rank in `payers`, or each of all, with its share of their transfers.
+    pub fn list_payer_shares(&self, payers: Option<Interval>) -> Vec<(u32, f64)> {
+        let ranks = payers.unwrap_or(self.all_ranks()).to_range();
+        let get_weight = |rank: u32| f64::from(rank).powf(-self.payer_zipf.0);
+        let total_weight: f64 = ranks.clone().map(get_weight).sum();
+        let add_share = |rank| (rank, get_weight(rank) / total_weight);
+        ranks.map(add_share).collect()
+    }
+
     pub fn get_opening_balance(&self, rank: u32) -> u64 {
         let entry = self
             .balances

@@ -1,9 +1,10 @@
 //! The `[expect]` table: limits on the report, in addition to the promises.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use dimora_types::BankId;
 use serde::Deserialize;
 
-use super::{Interval, Quantity, Scenario};
+use super::{Interval, Percent, Quantity, Scenario};
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,12 +26,31 @@ pub struct Expect {
     /// Limits the time from the loss of the quorum to the first refusal that a bank gets.
     pub max_refusal_ms: Option<Quantity>,
     pub max_rss_mib: Option<Quantity>,
+    /// Limits `node_cores`.
+    pub max_node_cores: Option<Quantity>,
+    /// Limits `transfers.rejected` as a share of `transfers.submitted`.
+    pub max_rejected_percent: Option<Percent>,
+    pub min_goodput_per_s: Option<Quantity>,
+    /// The period over which `goodput_per_s` is measured, instead of the whole load.
+    pub goodput_window_s: Option<[Quantity; 2]>,
+    pub max_attempt_p99_ms: Option<Quantity>,
+    pub max_recovery_ms: Option<Quantity>,
     /// Banks that are left out of `latency_ms` and `worst_bank`, such as one that floods.
     pub ignored_ranks: Option<Interval>,
 }
 
 impl Expect {
+    pub fn is_ignored(&self, bank: BankId) -> bool {
+        self.ignored_ranks.is_some_and(|it| it.contains(bank.0))
+    }
+
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
+        if let Some([Quantity(from), Quantity(to)]) = self.goodput_window_s {
+            ensure!(
+                from < to,
+                "goodput_window_s is [{from}, {to}], expected [from, to] with from below to"
+            );
+        }
         scenario
             .banks
             .validate_ranks("ignored_ranks", self.ignored_ranks)

@@ -12,6 +12,7 @@ mod schedule;
 mod selector;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod values;
 
 use std::num::NonZeroU64;
@@ -21,14 +22,15 @@ use anyhow::{Context, Result, ensure};
 use dimora_types::committee::MAX_NODE_COUNT;
 use serde::Deserialize;
 
-pub use action::{Action, BankFaultMode, Traffic};
+pub use action::{Action, BankFaultMode};
 pub use banks::{Banks, IdOrder};
 pub use event::Event;
 pub use expect::Expect;
 pub use network::Network;
 pub use schedule::{Edge, Occurrence};
 pub use selector::{NodeSelection, Selector};
-pub use values::{Interval, Quantity, Rate};
+pub use traffic::Traffic;
+pub use values::{Interval, Percent, Quantity, Rate};
 
 const MAX_DURATION_S: f64 = 7.0 * 86_400.0;
 
@@ -38,9 +40,15 @@ pub struct Scenario {
     /// The file itself, for the processes that parse it again.
     #[serde(skip)]
     pub text: String,
-    /// Multiplies every rate. It comes from the command line.
+    /// Multiplies every rate and `transfer_count`. This and the next two come from the command line.
     #[serde(skip)]
     pub load_factor: f64,
+    /// Whether the payments are signed before the load starts.
+    #[serde(skip)]
+    pub is_presigned: bool,
+    /// Whether the links carry real packets even if none is lost.
+    #[serde(skip)]
+    pub forces_packets: bool,
     #[serde(default)]
     pub seed: u64,
     /// How long to wait for outstanding requests after the last phase.
@@ -131,10 +139,22 @@ impl Scenario {
     /// Returns true if traffic has to pass through the link shaper.
     pub fn needs_link_shaping(&self) -> bool {
         self.network.is_some()
+            || self.forces_packets
             || self
                 .events
                 .iter()
                 .any(|event| matches!(event.action, Action::Partition { .. } | Action::Link { .. }))
+    }
+
+    /// Returns true if the link shaper has to forward IP packets instead of relaying byte streams.
+    pub fn needs_packets(&self) -> bool {
+        let has_loss = |event: &Event| match event.action {
+            Action::Link { loss_percent, .. } => loss_percent.0 > 0.0,
+            _ => false,
+        };
+        self.forces_packets
+            || self.get_network().loss_percent.0 > 0.0
+            || self.events.iter().any(has_loss)
     }
 
     fn validate(&self) -> Result<()> {

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::Quantity;
+use super::{Percent, Quantity};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,6 +19,9 @@ pub struct Network {
     pub bank_rtt_ms: Quantity,
     /// Limits what a node sends to its peers, and separately what it receives from them.
     pub node_mbit_s: Option<Quantity>,
+    /// The share of packets that each direction of each link drops, the banks' links included.
+    #[serde(default)]
+    pub loss_percent: Percent,
 }
 
 impl Network {
@@ -29,6 +32,7 @@ impl Network {
             jitter_ms: Quantity(0.0),
             bank_rtt_ms: Quantity(0.0),
             node_mbit_s: None,
+            loss_percent: Percent::default(),
         }
     }
 

@@ -115,6 +115,11 @@ fn invalid_tables_are_rejected_with_their_cause() {
             "[banks]\nbatching = [{ ranks = [1, 2], size = [1, 9000] }]",
             "at most 8192",
         ),
+        (
+            "[network]\nnodes_per_region = [13]\nrtt_ms = [[1]]\nloss_percent = 101",
+            "101 is not a percentage",
+        ),
+        ("[expect]\ngoodput_window_s = [2, 2]", "from below to"),
         ("[expect]\nmax_wait = 1", "unknown field `max_wait`"),
     ] {
         let message = format!(

@@ -36,6 +36,29 @@ impl Quantity {
     }
 }
 
+/// A number from 0 to 100.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(try_from = "f64")]
+pub struct Percent(pub f64);
+
+impl TryFrom<f64> for Percent {
+    type Error = String;
+
+    fn try_from(value: f64) -> Result<Self, String> {
+        if (0.0..=100.0).contains(&value) {
+            Ok(Self(value))
+        } else {
+            Err(format!("{value} is not a percentage, expected 0 to 100"))
+        }
+    }
+}
+
+impl Percent {
+    pub fn as_ratio(self) -> f64 {
+        self.0 / 100.0
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(
     untagged,

@@ -3,6 +3,8 @@
 
 mod attach;
 mod faults;
+mod loss;
+mod presign;
 mod usage;
 
 use std::fs;
@@ -13,8 +15,16 @@ use std::sync::{Mutex, PoisonError};
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// One cluster runs at a time, so that two cores are enough.
+/// One cluster runs at a time, so that two cores are enough. Under nextest each test has its own
+/// process, and `threads-required` in `.config/nextest.toml` serves that purpose.
 static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+#[track_caller]
+fn assert_cannot_run(output: &Output, expected_message: &str) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2), "{message}");
+    assert!(message.contains(expected_message), "{message}");
+}
 
 /// A scenario file in a directory of its own, which is also the binary's temporary directory.
 struct Fixture {
@@ -40,14 +50,18 @@ impl Fixture {
         self.directory.path().join(name)
     }
 
-    fn run_command(&self, arguments: &str) -> Output {
-        let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
-        Command::new(env!("CARGO_BIN_EXE_dimora-testbed"))
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_dimora-testbed"));
+        command
             .args(arguments.split_whitespace())
             .current_dir(self.directory.path())
-            .env("TMPDIR", self.directory.path())
-            .output()
-            .unwrap()
+            .env("TMPDIR", self.directory.path());
+        command
+    }
+
+    fn run_command(&self, arguments: &str) -> Output {
+        let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        self.build_command(arguments).output().unwrap()
     }
 
     /// Runs the scenario, asserts its exit code and returns its report.

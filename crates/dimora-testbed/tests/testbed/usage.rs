@@ -1,16 +1,26 @@
 use std::fs;
 
-use crate::Fixture;
+use crate::{Fixture, assert_cannot_run};
 
 #[test]
 fn unmet_expectation_exits_with_1_writes_every_output_and_leaves_no_data() {
-    let fixture = Fixture::new(1, "expect = { min_replacements = 100 }", "");
+    let fixture = Fixture::new(
+        1,
+        "expect = { min_replacements = 100, max_node_cores = 0 }",
+        "",
+    );
     let report = fixture.run_scenario("--history history.csv --html report.html", 1);
     assert!(
         report["violations"][0]
             .as_str()
             .unwrap()
             .contains("min_replacements"),
+        "{report}"
+    );
+    assert!(
+        report["violations"][1]
+            .to_string()
+            .contains("max_node_cores"),
         "{report}"
     );
     let row_count = fs::read_to_string(fixture.get_path("history.csv"))
@@ -41,6 +51,16 @@ fn run_that_is_not_possible_exits_with_2_and_names_the_cause() {
             "run scenario.toml",
             "node 1 is running",
         ),
+        (
+            "network = { nodes_per_region = [4], rtt_ms = [[2]], loss_percent = 1 }",
+            "run scenario.toml --attach .",
+            "so not --attach",
+        ),
+        (
+            "event = [{ at_s = 0, kind = 'traffic', transfers_per_s = 1e9 }]",
+            "run scenario.toml --presign --load-factor 1000",
+            "GiB of memory",
+        ),
         ("", "run missing.toml", "cannot read missing.toml"),
         ("", "run scenario.toml --dir .", "is not empty"),
         (
@@ -50,8 +70,6 @@ fn run_that_is_not_possible_exits_with_2_and_names_the_cause() {
         ),
     ] {
         let output = Fixture::new(1, keys, "").run_command(arguments);
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert_eq!(output.status.code(), Some(2), "{message}");
-        assert!(message.contains(expected_message), "{message}");
+        assert_cannot_run(&output, expected_message);
     }
 }
