@@ -17,3 +17,14 @@ Test processes chose their ports from the process id, and two checkouts on one h
 
 The same script wrote `format-2` with commit b6509b0, and the same tests run on both. In it node 1 prunes and node 2 archives, since both leave files
 that a default node has not.
+
+## The third release
+
+The script wrote `format-3` with commit 2d7b256. It adds what the next rules are most likely to misread: a suspended bank's `not_found`, a feed cursor,
+a numeric text id and an XML payment (neither has a guard or its customers in the record), and `no_progress` evidence of 503 to 525 ms, which a
+ledger with a threshold of 600 ms would replay differently.
+
+- **`no_progress` was hard to provoke.** A successor under SIGSTOP gave `unreachable` in all four runs. It has to answer and still not propose, so
+  `strace` delays its syncs by 2 s.
+- **Id runs** start at 1.1 million ids, which no committed directory can hold. `crates/dimora-storage/tests/fixtures/format-3` has three, written by that
+  release's `write_fixture` with a memtable of 12 records.

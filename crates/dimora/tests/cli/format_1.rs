@@ -1,6 +1,6 @@
 //! Everything that a release stored opens whole. `../fixtures/write-cluster` wrote the fixture of
 //! each format: four nodes that were killed under load, after administration, a node's key change,
-//! two replacements and a reservation. In format 2, node 1 prunes and node 2 archives.
+//! two replacements and a reservation. From format 2 on, node 1 prunes and node 2 archives.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt as _;
@@ -28,6 +28,11 @@ macro_rules! test_each_format {
             #[test]
             fn format_2() {
                 super::$name(2);
+            }
+
+            #[test]
+            fn format_3() {
+                super::$name(3);
             }
         }
     )*};
@@ -139,7 +144,9 @@ fn ledgers_and_backups_replay_to_their_certified_hashes(format: u32) {
 
 fn receipts_and_evidence_verify(format: u32) {
     let fixture = start_format(format);
-    for view in 0..2 {
+    // View 3 ended under `no_progress`, with findings of 503 to 525 ms.
+    let view_count = if format < 3 { 2 } else { 4 };
+    for view in 0..view_count {
         run_with_cluster(
             &fixture,
             &format!("verify evidence evidence/view-{view}.json"),
@@ -247,6 +254,38 @@ fn a_killed_cluster_resumes_and_pays_nothing_twice(format: u32) {
     let history = run_with_cluster(&fixture, "watchdog history").expect_json(0);
     let rules = [0, 1].map(|view| history[view]["rule"].as_str());
     assert_eq!(rules, [Some("lag"), Some("handover")]);
+}
+
+#[test]
+fn a_stored_feed_cursor_of_format_3_continues_after_its_credit() {
+    let fixture = start_format(3);
+    let cursor = fixture.read_file("cursor.txt");
+    let watch = format!("account watch --count 1 --cursor {}", cursor.trim());
+    let credit = fixture.run_as_bank(2, &watch).expect_json(0);
+    assert_eq!(credit["sequence"], 6);
+}
+
+/// These payments have neither a guard nor their customers in the record.
+#[test]
+fn payments_of_format_3_are_not_paid_again_in_another_form() {
+    let fixture = start_format(3);
+    let balances = [1, 3].map(|bank| fixture.get_balance(bank));
+    let import = |bank, name| {
+        let run = fixture.run_as_bank(bank, &format!("transfer import {name} --allow-old-file"));
+        run.code
+    };
+    let respelled_row = fixture.read_file("numeric.csv").replace("17.2,", "17.20,");
+    fixture.write_file("respelled.csv", &respelled_row);
+    let message = fixture.read_file("message.xml");
+    let other_creditor = message.replace("First Creditor", "Second Creditor");
+    fixture.write_file("other-creditor.xml", &other_creditor);
+
+    assert_eq!(import(3, "numeric.csv"), 0);
+    assert_ne!(import(3, "respelled.csv"), 0);
+    assert_eq!([1, 3].map(|bank| fixture.get_balance(bank)), balances);
+    assert_ne!(import(1, "other-creditor.xml"), 0);
+    import(1, "message.xml");
+    assert_eq!([1, 3].map(|bank| fixture.get_balance(bank)), balances);
 }
 
 fn administration_continues_under_the_last_operators(format: u32) {
