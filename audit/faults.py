@@ -202,6 +202,8 @@ class FaultInjector:
     async def enable_pruning(self) -> None:
         """Prunes on the last f nodes, which leaves f+1 with the history during any f faults."""
         nodes = self.all_nodes[-self.max_faulty :]
+        options = [part for node in nodes for part in ("--pruning-node", node)]
+        await self.product.execute_command("set-retention", *options)
         await self.send_signal(nodes, signal.SIGKILL)
         for node in nodes:
             with self.get_path(node, "node.toml").open("a") as file:

@@ -47,6 +47,19 @@ class Product:
             raise RuntimeError(f"dimora {arguments} exited with {exit_code}: {output}")
         return output
 
+    async def execute_command(self, *action: object) -> None:
+        """Creates the next administration command, has all operators sign it, and submits it."""
+        keys = sorted(self.directory.glob("operators/*.key"))
+        answer = await self.run_checked("admin", "sequence", "--key", keys[0])
+        path = self.directory / f"command-{answer['sequence']}.json"
+        create = ["admin", "create", "--sequence", answer["sequence"], "--output", path]
+        cluster = ["--cluster", self.directory / "cluster.toml"]
+        arguments = [str(part) for part in (self.binary, *create, *cluster, *action)]
+        await asyncio.to_thread(subprocess.run, arguments, capture_output=True, check=True)
+        for key in keys:
+            await self.run_checked("admin", "sign", path, "--key", key)
+        await self.run_checked("admin", "submit", path, "--key", keys[0])
+
     async def create_cluster(self, id_window_s: int, *options: object) -> None:
         """Leaves a stopped cluster without data. `local start` has no option for the id window."""
         await self.run_checked("local", "start", "--dir", self.directory, *options)

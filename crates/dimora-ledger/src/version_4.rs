@@ -1,7 +1,7 @@
 //! The state that rule version 4 adds. It is empty under earlier rules, and no part of their hash.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Hasher, RuleVersion, Timestamp};
+use dimora_types::{Hasher, RetentionRule, RuleVersion, Timestamp};
 
 use crate::id_log::IdLog;
 use crate::ledger::Ledger;
@@ -13,12 +13,15 @@ pub(crate) struct Version4State {
     /// The last `retain_until` of the transfers from earlier rules, or `None` if there was none.
     unguarded_until: Option<Timestamp>,
     pub permanent: PermanentState,
+    /// `None` until a command replaces the rule of the cluster file.
+    pub retention_rule: Option<RetentionRule>,
 }
 
 impl Version4State {
     pub fn add_to_hash(&mut self, hasher: &mut Hasher) {
         hasher
             .add(&self.unguarded_until)
+            .add(&self.retention_rule)
             .add(&self.permanent.compute_digest());
     }
 }
@@ -47,6 +50,12 @@ impl Ledger {
     /// The markers of undated transfers, their guards, and the pins. Its generations never expire.
     pub fn permanent_log(&self) -> &IdLog {
         self.version_4.permanent.log()
+    }
+
+    pub fn get_retention_rule(&self) -> RetentionRule {
+        let genesis_rule = self.cluster.spec().retention.as_ref();
+        let rule = self.version_4.retention_rule.as_ref().or(genesis_rule);
+        rule.cloned().unwrap_or_default()
     }
 
     pub fn get_marker_usage(&self) -> MarkerUsage {

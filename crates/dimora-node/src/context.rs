@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use dimora_consensus::Input;
 use dimora_transport::Endpoint;
 use dimora_types::{
-    ClusterFile, Directory, Height, NodeId, NodeSpec, PublicKey, Refusal, ReplicaStatus, Role,
+    ClusterFile, Directory, Height, NodeId, NodeSpec, PruningPermission, PublicKey, Refusal,
+    ReplicaStatus, Role,
 };
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
@@ -25,6 +26,10 @@ pub struct Context {
     pub metrics: Metrics,
     /// The members and their keys after the last executed block.
     pub directory: RwLock<Arc<Directory>>,
+    /// True if `node.toml` asks to delete old blocks.
+    pub is_pruning: bool,
+    /// What the retention rule after the last executed block lets this node delete.
+    pub pruning_permission: RwLock<PruningPermission>,
     /// `cluster` with the nodes' current keys and addresses.
     pub current_nodes: watch::Sender<ClusterFile>,
     /// The addresses from `node.toml`, which are dialled first.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_consensus::{Input, Replica, ReplicaOptions};
-use dimora_storage::{FileDisk, Owner, StorageError, Store};
+use dimora_storage::{FileDisk, Owner, Retention, StorageError, Store};
 use dimora_transport::{Acceptor, Dialer};
 use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
@@ -98,6 +98,7 @@ impl Node {
         }
 
         let directory = store.executor.ledger().directory().clone();
+        let retention_rule = store.executor.ledger().get_retention_rule();
         let current_nodes = merge_nodes(&updated, &directory, node, &public_key)?;
         let clock = Clock::start(hooks.wall_clock.clone());
         let options = ReplicaOptions {
@@ -123,6 +124,8 @@ impl Node {
             node,
             metrics: Metrics::new(),
             directory: directory.into(),
+            is_pruning: matches!(config.retention, Retention::Prune { .. }),
+            pruning_permission: retention_rule.get_permission(node).into(),
             current_nodes: watch::Sender::new(current_nodes),
             peer_addresses: config.peer_addresses.clone(),
             updates: watch::Sender::new(KnownUpdates {

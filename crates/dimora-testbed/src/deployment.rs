@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_client::{FoundingError, FoundingRound};
 use dimora_types::{
     Amount, BankId, BankSpec, ClusterFile, ClusterSpec, Currency, Money, NodeSpec, OperatorSet,
-    PublicKey, SecretKey,
+    PublicKey, RetentionRule, SecretKey,
 };
 
 use crate::scenario::Scenario;
@@ -136,6 +136,10 @@ impl Deployment {
             .cluster
             .id_window_s
             .map_or(spec.id_window_s, Into::into);
+        spec.retention = scenario.cluster.pruned_log_mib.map(|mib| RetentionRule {
+            keep_log_mib: Some(mib),
+            ..RetentionRule::default()
+        });
         let deployment = Self {
             bank_offset: BankOffset::default(),
             directory,

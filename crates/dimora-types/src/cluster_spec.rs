@@ -11,13 +11,14 @@ use crate::cluster_update::ClusterUpdate;
 use crate::hash::{Digest, hash_value};
 use crate::keys::PublicKey;
 use crate::money::Money;
+use crate::retention::RetentionRule;
 
 /// Version 2 adds the nonce. A cluster keeps its version, since its id covers it.
 pub const CLUSTER_FORMAT_VERSION: u32 = 2;
 pub const DEFAULT_ID_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
-/// The encoding is the genesis content of version 1: everything but the nonce, the addresses and the
-/// updates.
+/// The encoding is the genesis content of version 1: everything but the nonce, the retention rule, the
+/// addresses and the updates.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSpec {
@@ -30,6 +31,9 @@ pub struct ClusterSpec {
     pub nonce: Option<Digest>,
     /// How long a transfer's id is remembered.
     pub id_window_s: u64,
+    /// The rule until a command sets another. Without one, no node deletes a block.
+    #[borsh(skip)]
+    pub retention: Option<RetentionRule>,
     pub operators: OperatorSet,
     /// A node's id is its index.
     #[serde(rename = "node")]
@@ -82,6 +86,7 @@ impl ClusterSpec {
             nonce: None,
             name: name.to_owned(),
             id_window_s: DEFAULT_ID_WINDOW.as_secs(),
+            retention: None,
             operators,
             nodes,
             banks,
@@ -108,9 +113,10 @@ impl ClusterSpec {
     }
 
     pub fn compute_cluster_id(&self) -> Digest {
-        match self.nonce {
-            None => hash_value("dimora/cluster/1", self),
-            Some(nonce) => hash_value("dimora/cluster/2", &(self, nonce)),
+        match (self.nonce, &self.retention) {
+            (None, None) => hash_value("dimora/cluster/1", self),
+            (Some(nonce), None) => hash_value("dimora/cluster/2", &(self, nonce)),
+            (nonce, Some(rule)) => hash_value("dimora/cluster/3", &(self, nonce, rule)),
         }
     }
 }

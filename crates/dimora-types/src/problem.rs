@@ -87,11 +87,16 @@ pub enum Problem {
          run on their own data"
     )]
     AwaitingLedger,
+    #[error(
+        "this node has prune = true, but the operators' retention rule lets it delete nothing, so its \
+         log grows; the operators can sign `admin create set-retention`, or its owner can remove the setting"
+    )]
+    PruningNotPermitted,
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 11] = [
+    pub const KINDS: [&str; 12] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
@@ -103,6 +108,7 @@ impl Problem {
         "unexecuted_update",
         "awaiting_founding",
         "awaiting_ledger",
+        "pruning_not_permitted",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
@@ -130,6 +136,7 @@ impl Problem {
             Self::UncheckedHistory => "unchecked_history",
             Self::AwaitingFounding { .. } => "awaiting_founding",
             Self::AwaitingLedger => "awaiting_ledger",
+            Self::PruningNotPermitted => "pruning_not_permitted",
         }
     }
 }

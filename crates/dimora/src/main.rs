@@ -15,6 +15,7 @@ mod node;
 mod options;
 mod output;
 mod receipt;
+mod retention;
 mod signals;
 mod statement;
 mod status;

@@ -179,6 +179,8 @@ impl MaintenanceThread {
 
     fn apply_retention(&mut self) -> Result<Duration, StorageError> {
         self.maintenance.read_backup_time()?;
+        let permission = *self.context.pruning_permission.read();
+        self.maintenance.set_pruning_permission(permission);
         let has_moved = self.maintenance.process_sealed_segments()?;
         Ok(if has_moved {
             Duration::ZERO

@@ -37,6 +37,7 @@ pub struct StorageFigures {
     pub damaged_height: Option<Height>,
     pub is_history_incomplete: bool,
     pub is_id_log_damaged: bool,
+    pub is_pruning_forbidden: bool,
     pub unexecuted_update_sequence: Option<u64>,
 }
 
@@ -77,6 +78,7 @@ impl State {
         };
         (block_problem.into_iter())
             .chain((storage.is_history_incomplete).then_some(Problem::IncompleteHistory))
+            .chain((storage.is_pruning_forbidden).then_some(Problem::PruningNotPermitted))
             .chain((storage.is_id_log_damaged).then_some(Problem::DamagedIdLog))
             .chain(
                 (storage.unexecuted_update_sequence)

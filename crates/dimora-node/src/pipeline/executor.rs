@@ -72,6 +72,8 @@ pub fn spawn_executor(
                 executor.write_checkpoint()?;
                 return Err(error);
             }
+            let rule = executor.ledger().get_retention_rule();
+            *context.pruning_permission.write() = rule.get_permission(context.node);
             context.command_inbox.record_block(&executor, &block);
             context.send_to_core(CoreEvent::Executed(executed));
             executor.finish_block()?;

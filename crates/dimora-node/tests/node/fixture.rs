@@ -14,9 +14,9 @@ use dimora_transport::{
     TransportError,
 };
 use dimora_types::{
-    Amount, Answer, BankId, ClientMessage, Currency, MAX_CLIENT_MESSAGE_BYTES,
-    MAX_PEER_MESSAGE_BYTES, NodeId, NodeMessage, NodeQuery, Operation, Receipt, Refusal, SecretKey,
-    SignedRequest, Submitter, Transfer, TransferId,
+    Amount, Answer, BankId, ClientMessage, ClusterSpec, Currency, MAX_CLIENT_MESSAGE_BYTES,
+    MAX_PEER_MESSAGE_BYTES, NodeId, NodeMessage, NodeQuery, Operation, Receipt, Refusal,
+    RetentionRule, SecretKey, SignedRequest, Submitter, Transfer, TransferId,
 };
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -67,8 +67,16 @@ pub struct Cluster {
 impl Cluster {
     /// Starts no node.
     pub fn create() -> Self {
+        // Each test chooses which nodes prune, and how much.
+        let retention = RetentionRule {
+            keep_log_mib: Some(0),
+            ..RetentionRule::default()
+        };
         Self {
-            spec: TestCluster::new(NODE_COUNT, 3),
+            spec: TestCluster::from_spec(ClusterSpec {
+                retention: Some(retention),
+                ..TestCluster::build_spec(NODE_COUNT, 3)
+            }),
             nodes: HashMap::new(),
             core_reports: HashMap::new(),
             addresses: Arc::default(),

@@ -12,7 +12,7 @@ mod state_scrub;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use dimora_types::{Committee, Height, Timestamp};
+use dimora_types::{Committee, Height, PruningPermission, Timestamp};
 use history_rebuild::HistoryRebuild;
 pub use repair::{RepairError, RepairSource};
 pub use scrub::ScrubStep;
@@ -42,13 +42,15 @@ pub enum Retention {
     KeepAll,
     /// They move to the archive, and stay readable.
     Archive { local_segment_count: usize },
-    /// They are deleted, with the account history that points into them.
+    /// They are deleted, with the account history that points into them, as far as
+    /// [`Maintenance::set_pruning_permission`] allows.
     Prune { local_segment_count: usize },
 }
 
 pub struct Maintenance {
     reader: Reader,
     retention: Retention,
+    pruning_permission: PruningPermission,
     /// The pass goes from new to old, and has visited the blocks from this height on.
     scrubbed_from: Height,
     /// The value of `scrubbed_from` before a step out of turn.
@@ -94,6 +96,7 @@ impl Maintenance {
             committee: reader.settings.cluster.committee().clone(),
             reader,
             retention,
+            pruning_permission: PruningPermission::UNLIMITED,
             scrubbed_from: Height::MAX,
             interrupted_from: None,
             has_step_failed: false,
@@ -110,6 +113,11 @@ impl Maintenance {
     /// Sets the keys for the archive's unchecked segments. The default is the cluster file of the start.
     pub fn set_committee(&mut self, committee: Committee) {
         self.committee = committee;
+    }
+
+    /// Limits [`Retention::Prune`] to what the ledger's retention rule lets this node delete.
+    pub fn set_pruning_permission(&mut self, permission: PruningPermission) {
+        self.pruning_permission = permission;
     }
 
     pub fn get_disk_space(&self) -> Result<Option<DiskSpace>> {
@@ -198,7 +206,7 @@ impl Maintenance {
                 break;
             }
             let (Retention::Archive { .. }, Some(archive)) = (self.retention, &log.archive) else {
-                return self.prune_segment(heights);
+                return Ok(self.can_delete_segment(heights) && self.prune_segment(heights)?);
             };
             let is_damaged = (self.reader.state.lock().damaged_ranges).contains_key(&heights.end);
             if is_damaged && self.unreadable_heights.contains(&heights.start) {
@@ -271,6 +279,24 @@ impl Maintenance {
         log.insert_segment(segment);
         remove_segment(&log.directory, first_height)?;
         Ok(true)
+    }
+
+    fn can_delete_segment(&self, heights: &Range<Height>) -> bool {
+        let log = &self.reader.log;
+        let later_heights = (log.list_segments().into_iter()).filter(|it| *it >= heights.end);
+        // A segment that cannot be measured counts as empty, which only keeps more of the log.
+        let mut later_sizes = later_heights.map(|height| {
+            let name = SEGMENT_NAMES.format_name(height);
+            log.directory.measure_file(&name).unwrap_or(0)
+        });
+        let mut later_bytes = 0;
+        while !self.pruning_permission.can_delete(heights.end, later_bytes) {
+            let Some(size_bytes) = later_sizes.next() else {
+                return false;
+            };
+            later_bytes += size_bytes;
+        }
+        true
     }
 
     fn prune_segment(&self, heights: &Range<Height>) -> Result<bool> {

@@ -128,6 +128,32 @@ fn a_pruned_store_restarts_and_still_knows_its_ids() {
 }
 
 #[test]
+fn pruning_stops_at_the_limit_of_the_retention_rule() {
+    let (script, disk) = (Script::new(40), SimulatedDisk::default());
+    let mut store = script.open_store(&disk).unwrap();
+    script.advance_store(&mut store, 40);
+    let retention = Retention::Prune {
+        local_segment_count: 0,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    let mut prune_under = |prune_below_height, keep_log_mib| {
+        let rule = dimora_types::RetentionRule {
+            pruning_nodes: vec![dimora_types::NodeId(1)],
+            prune_below_height,
+            keep_log_mib,
+        };
+        maintenance.set_pruning_permission(rule.get_permission(dimora_types::NodeId(0)));
+        while maintenance.process_sealed_segments().unwrap() {}
+        store.reader.get_first_height()
+    };
+    assert_eq!(prune_under(None, None), 1);
+    assert_eq!(prune_under(None, Some(1)), 1, "the log is under 1 MiB");
+    let first_height = prune_under(Some(20), None);
+    assert!((15..=20).contains(&first_height), "{first_height}");
+    assert!(prune_under(None, Some(0)) > 30);
+}
+
+#[test]
 fn pruning_keeps_the_blocks_that_a_restart_replays() {
     let (script, disk) = (Script::new(20), SimulatedDisk::default());
     let options = StoreOptions {

@@ -44,6 +44,8 @@ pub enum ClusterFileError {
     InvalidAddress { node: NodeId, address: String },
     #[error("operators: {0}")]
     Operators(AdminError),
+    #[error("retention: {0}")]
+    Retention(AdminError),
     #[error("bank {name}: {cause}")]
     Bank { name: Label, cause: AdminError },
     #[error("bank {name}: {amount} repeats a currency or has more than 18 digits")]
@@ -96,6 +98,9 @@ impl ClusterFile {
             }
         }
         check_amounts(&spec.banks)?;
+        if let Some(rule) = &spec.retention {
+            (rule.validate(spec.nodes.len(), 0)).map_err(ClusterFileError::Retention)?;
+        }
         let genesis_directory = Arc::new(build_genesis_directory(&spec)?);
         let mut proven = UpdateChain::new(*committee.cluster_id(), genesis_directory.clone());
         let (proven_updates, unproven_updates) = spec.split_updates(0);

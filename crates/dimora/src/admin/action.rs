@@ -11,6 +11,7 @@ use dimora_types::{
 };
 
 use crate::cluster::read_public_key;
+use crate::retention::RetentionOptions;
 
 macro_rules! format_example {
     ($arguments:literal) => {
@@ -109,6 +110,15 @@ pub enum ActionOptions {
     SetMarkerLimit {
         #[arg(long, value_name = "COUNT")]
         limit: u64,
+    },
+    /// Replace the rule on which nodes may delete old blocks; without options, none may
+    #[command(after_help = format_example!("set-retention --pruning-node 3"))]
+    SetRetention {
+        #[command(flatten)]
+        options: RetentionOptions,
+        /// Let every node delete the blocks below this height; their history is then lost for good
+        #[arg(long, value_name = "HEIGHT")]
+        prune_below_height: Option<Height>,
     },
 }
 
@@ -218,6 +228,13 @@ impl ActionOptions {
                     revocation,
                 }
             }
+            Self::SetRetention {
+                options,
+                prune_below_height,
+            } => {
+                let node_count = directory.nodes().entries().len();
+                AdminAction::SetRetention(options.build_rule(prune_below_height, node_count)?)
+            }
             Self::SetNodeAddress { node, address } => AdminAction::SetNodeAddress {
                 node: NodeId(node),
                 address,
@@ -274,6 +291,7 @@ pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
             "revoke the old key of node {node} after block {} and view {}",
             revocation.last_height, revocation.last_view
         ),
+        AdminAction::SetRetention(rule) => format!("set the retention rule: {rule}"),
         AdminAction::SetNodeAddress { node, address } => {
             format!("set the address of node {node} to {address}")
         }

@@ -10,11 +10,12 @@ use clap::Args;
 use dimora_gateway::import::{TableRow, read_table};
 use dimora_types::{
     AliasIndex, BankSpec, ClusterFile, ClusterSpec, Money, NodeSpec, OperatorSet, PublicKey,
-    SecretKey,
+    RetentionRule, SecretKey,
 };
 
 use crate::duration::parse_retention_period;
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
+use crate::retention::RetentionOptions;
 
 const NODE_COLUMNS: &[&str] = &["public_key", "address", "region"];
 const BANK_COLUMNS: &[&str] = &[
@@ -61,6 +62,8 @@ pub struct InitOptions {
     /// How long a transfer's id is remembered; it cannot be changed later
     #[arg(long, value_name = "DURATION", default_value = "7days", value_parser = parse_retention_period)]
     id_window: Duration,
+    #[command(flatten)]
+    retention: RetentionOptions,
     /// The cluster file to create
     #[arg(
         long,
@@ -89,7 +92,10 @@ impl InitOptions {
             threshold: self.threshold.unwrap_or(majority),
             keys,
         };
+        let retention = self.retention.build_rule(None, nodes.len())?;
         let cluster = ClusterFile::new(ClusterSpec {
+            // Programs of earlier releases cannot read a file with this table.
+            retention: Some(retention).filter(|rule| *rule != RetentionRule::default()),
             id_window_s: self.id_window.as_secs(),
             ..ClusterSpec::new(&self.name, nodes, banks, operators).with_random_nonce()
         })?;

@@ -119,6 +119,7 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
         "operator_count": operator_count,
         "operator_threshold": threshold,
         "id_window_s": cluster.id_window().as_secs(),
+        "genesis_retention": cluster.spec().retention,
         "update_sequence": sequence,
         "update_digest": digest,
         "unproven_update_count": unproven_count,
@@ -130,6 +131,9 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
          Operators  {threshold} of {operator_count} must sign\nId window  {}",
         format_duration(cluster.id_window())
     );
+    if let Some(rule) = &cluster.spec().retention {
+        text += &format!("\nRetention  from genesis until a command replaces it: {rule}");
+    }
     if let Some(digest) = unproven_digest {
         text += &format!(
             "\nIgnored    {unproven_count} updates without a receipt, with digest {digest}"

@@ -31,6 +31,7 @@ mod pruned_statements;
 mod receipts;
 mod renewals;
 mod repeats;
+mod retention;
 mod secrets;
 mod statement_periods;
 mod statements;

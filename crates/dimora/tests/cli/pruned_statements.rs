@@ -46,6 +46,7 @@ fn advance_time(fixture: &Fixture) -> String {
 #[test]
 fn a_period_needs_none_of_the_pruned_entries() {
     let fixture = Fixture::start_cluster(4);
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
     fixture.run("local stop --dir .").expect_code(0);
     let local_segment_count = 1;
     let nodes = start_nodes(
@@ -107,6 +108,7 @@ fn a_period_needs_none_of_the_pruned_entries() {
 #[test]
 fn export_from_a_funding_before_pruned_entries_names_a_usable_start() {
     let fixture = Fixture::start_cluster(4);
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
     fixture.run("local stop --dir .").expect_code(0);
     let local_segment_count = 1;
     let _nodes = start_nodes(

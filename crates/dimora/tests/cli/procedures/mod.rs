@@ -38,7 +38,10 @@ fn run_procedures(runner: Runner) {
     configure_pruning(&site, 2);
     configure_pruning(&site, 3);
     let load = Load::start(&site.banks);
-    wait_until_first_segment_is_removed(&site, &[0, 2, 3]);
+    site.execute_commands("Retention", 0, 1);
+    wait_until_first_segment_is_removed(&site, &[0, 3]);
+    permit_pruning_on_all_nodes(&site);
+    wait_until_first_segment_is_removed(&site, &[2]);
 
     site.runner.run_block(&site.owners[1], "Watch", 0);
     site.execute_commands("Run a command", 1, 0);
@@ -83,6 +86,12 @@ fn wait_until_first_segment_is_removed(site: &Site, nodes: &[usize]) {
     wait_until("the first segment is archived or pruned", || {
         (nodes.iter()).all(|node| !site.owners[*node].get_path(path).exists())
     });
+}
+
+fn permit_pruning_on_all_nodes(site: &Site) {
+    let creation =
+        "dimora admin create --sequence $N --output $N.json set-retention --keep-log-mib 0";
+    site.execute_command(creation, 1);
 }
 
 fn configure_pruning(site: &Site, node: usize) {

@@ -8,7 +8,8 @@ use super::machine::Machine;
 use super::runner::Runner;
 use super::site::Site;
 use super::{
-    configure_pruning, found_cluster, restore_with_votes, wait_until_first_segment_is_removed,
+    configure_pruning, found_cluster, permit_pruning_on_all_nodes, restore_with_votes,
+    wait_until_first_segment_is_removed,
 };
 use crate::fixture::wait_until;
 
@@ -41,6 +42,7 @@ fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
     let site = Site::new(Runner::new(false));
     let Site { runner, owners, .. } = &site;
     found_cluster(&site);
+    permit_pruning_on_all_nodes(&site);
     (0..4).for_each(|node| configure_pruning(&site, node));
     let load = Load::start(&site.banks);
     wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
@@ -65,6 +67,7 @@ fn two_damaged_nodes_that_keep_their_votes_end_the_stall_by_a_restore() {
     let site = Site::new(Runner::new(false));
     let Site { runner, owners, .. } = &site;
     found_cluster(&site);
+    permit_pruning_on_all_nodes(&site);
     (0..4).for_each(|node| configure_pruning(&site, node));
     let load = Load::start(&site.banks);
     wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);

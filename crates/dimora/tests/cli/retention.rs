@@ -1,0 +1,96 @@
+//! A node deletes only the blocks that the operators' retention rule releases.
+
+use serde_json::Value;
+
+use crate::admin::{CLUSTER, execute_command};
+use crate::fixture::{Fixture, wait_until};
+
+/// Asks for the deletion of every block before the checkpoint, in segments of a few blocks.
+const PRUNING_TABLE: &str = "\n[storage]\nprune = true\nlocal_log_mib = 0\nsegment_kib = 4\ncheckpoint_operation_count = 2\n";
+
+fn start_pruning_cluster() -> Fixture {
+    let fixture = Fixture::start_cluster(4);
+    fixture.run("local stop --dir .").expect_code(0);
+    for node in 0..4 {
+        let name = format!("node-{node}/node.toml");
+        fixture.write_file(&name, &(fixture.read_file(&name) + PRUNING_TABLE));
+    }
+    fixture.run("local start --dir .").expect_code(0);
+    fixture
+}
+
+/// Returns the height of the payment's block.
+fn send_payment(fixture: &Fixture) -> u64 {
+    let run = fixture.run_as_bank(1, "transfer send --to bank-2 --amount 1 --timeout 60s");
+    run.expect_json(0)["height"].as_u64().unwrap()
+}
+
+/// Returns the first height of the node's oldest segment.
+fn get_oldest_height(fixture: &Fixture, node: u8) -> u64 {
+    let directory = fixture.get_path(&format!("node-{node}/data"));
+    let names = (directory.read_dir().unwrap()).map(|entry| entry.unwrap().file_name());
+    let heights = names.filter_map(|name| {
+        let name = name.to_str()?.strip_prefix("segment-")?;
+        name.strip_suffix(".log")?.parse().ok()
+    });
+    heights.min().unwrap()
+}
+
+fn wait_until_pruned(fixture: &Fixture, node: u8, height: u64) {
+    wait_until(&format!("node {node} has deleted block {height}"), || {
+        send_payment(fixture);
+        get_oldest_height(fixture, node) > height
+    });
+}
+
+fn count_pruning_problems(fixture: &Fixture) -> usize {
+    let status = fixture.get_status();
+    let problems = status["problems"].as_array().unwrap().iter();
+    let is_pruning_problem = |problem: &&Value| problem["kind"] == "pruning_not_permitted";
+    let count_reporters = |problem: &Value| problem["reporters"].as_array().unwrap().len();
+    (problems.filter(is_pruning_problem).map(count_reporters)).sum()
+}
+
+#[test]
+fn only_the_named_node_prunes_until_the_operators_release_blocks_for_all() {
+    let fixture = start_pruning_cluster();
+    let heights: Vec<_> = (0..20).map(|_| send_payment(&fixture)).collect();
+    let released_height = heights[15];
+    wait_until("all nodes report the missing rule", || {
+        count_pruning_problems(&fixture) == 4
+    });
+
+    execute_command(&fixture, "set-retention --pruning-node 2").expect_code(0);
+    wait_until_pruned(&fixture, 2, heights[19]);
+    let oldest_heights = [0, 1, 3].map(|node| get_oldest_height(&fixture, node));
+    assert_eq!(oldest_heights, [1; 3]);
+
+    // The rule is ledger state, so it outlasts a restart.
+    let action = format!("set-retention --pruning-node 2 --prune-below-height {released_height}");
+    execute_command(&fixture, &action).expect_code(0);
+    fixture.run("local stop --dir .").expect_code(0);
+    fixture.run("local start --dir .").expect_code(0);
+    for node in [0, 1, 3] {
+        wait_until_pruned(&fixture, node, 1);
+    }
+    wait_until_pruned(&fixture, 2, send_payment(&fixture));
+    for node in [0, 1, 3] {
+        assert!(get_oldest_height(&fixture, node) <= released_height);
+    }
+    assert_eq!(count_pruning_problems(&fixture), 0);
+}
+
+#[test]
+fn a_rule_that_releases_more_than_the_operators_can_mean_is_refused() {
+    let fixture = Fixture::start_cluster(4);
+    let create = format!("admin create {CLUSTER} --sequence 1 -o rule.json set-retention");
+    let create = |options| fixture.run(&format!("{create} {options}"));
+    create("--pruning-node 0 --pruning-node 1").expect_error(2, "at most f = 1 different nodes");
+    create("--pruning-node 4").expect_error(2, "node 4 is not in the cluster");
+    let run = execute_command(&fixture, "set-retention --prune-below-height 1000000");
+    assert!(
+        run.expect_code(1)
+            .stdout
+            .contains("has only reached height")
+    );
+}
