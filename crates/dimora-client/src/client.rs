@@ -161,6 +161,8 @@ impl Client {
         self.session().update(Dispatcher::handle_connect_request);
     }
 
+    /// Signs `operation` with a fresh nonce. If a resend executes the request twice, its receipt can
+    /// have duplicates with `is_replay`, which this request has decided itself.
     pub fn sign(&self, operation: &Operation) -> Result<Arc<SignedRequest>, ClientError> {
         self.session().identity.sign(operation)
     }
@@ -196,12 +198,6 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.submit_with_callback(request, move |result| drop(sender.send(result)));
         async { receiver.await.unwrap_or(Err(ClientError::Closed)) }
-    }
-
-    /// Signs and submits any operation, and returns its outcome, which is never `Outcome::Failed`.
-    pub async fn execute(&self, operation: &Operation) -> Result<Verified<Outcome>, ClientError> {
-        self.submit_and_extract(self.sign(operation)?, |outcome| Some(outcome.clone()))
-            .await
     }
 
     /// `extract` returns `None` if the outcome does not fit the request.

@@ -43,7 +43,6 @@ mod handshake;
 mod history;
 mod node_queries;
 mod operations;
-mod own_copies;
 mod query_size;
 mod renewal;
 mod session;

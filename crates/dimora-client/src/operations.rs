@@ -12,12 +12,12 @@ use crate::error::ClientError;
 
 impl Client {
     /// Pays one transfer. After an error, send the same transfer again: it executes at most once.
+    /// The result is a duplicate only if another call has decided it.
     pub async fn send_transfer(
         &self,
         transfer: Transfer,
     ) -> Result<Verified<TransferResult>, ClientError> {
-        let request = self.sign(&Operation::Transfers(vec![transfer]))?;
-        let answer = self.submit_for_results(request).await?;
+        let answer = self.send_transfers(vec![transfer]).await?;
         Ok(answer.map_value(|results| results[0]))
     }
 
@@ -26,8 +26,8 @@ impl Client {
         &self,
         transfers: Vec<Transfer>,
     ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
-        let request = self.sign(&Operation::Transfers(transfers))?;
-        self.submit_for_results(request).await
+        self.execute_for_results(&Operation::Transfers(transfers))
+            .await
     }
 
     /// Accepts or rejects a pending two-phase transfer whose payee is this bank.
@@ -41,9 +41,31 @@ impl Client {
             decision,
             created_at: read_wall_clock(),
         };
-        let request = self.sign(&Operation::Resolve(vec![resolution]))?;
-        let answer = self.submit_for_results(request).await?;
+        let answer = self
+            .execute_for_results(&Operation::Resolve(vec![resolution]))
+            .await?;
         Ok(answer.map_value(|results| results[0]))
+    }
+
+    async fn execute_for_results(
+        &self,
+        operation: &Operation,
+    ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
+        let request = self.sign(operation)?;
+        let result_count = request.item_count();
+        let answer = self.submit_and_extract(request, |outcome| match clear_replays(outcome) {
+            Outcome::Transfers(results) if results.len() == result_count => Some(results),
+            _ => None,
+        });
+        answer.await
+    }
+
+    /// Signs and submits any operation, and returns its outcome, which is never `Outcome::Failed`.
+    pub async fn execute(&self, operation: &Operation) -> Result<Verified<Outcome>, ClientError> {
+        self.submit_and_extract(self.sign(operation)?, |outcome| {
+            Some(clear_replays(outcome))
+        })
+        .await
     }
 
     /// Reads every account of this bank.
@@ -107,6 +129,20 @@ impl Client {
         self.submit_and_extract(self.session().identity.sign_query(query)?, extract)
             .await
     }
+}
+
+/// Returns `outcome` with only those results as duplicates that another call has decided.
+///
+/// The nodes execute a resent request again if they no longer have its receipt. The signed outcome then
+/// has duplicates, and marks as replays those that the request itself has decided.
+fn clear_replays(outcome: &Outcome) -> Outcome {
+    let mut outcome = outcome.clone();
+    if let Outcome::Transfers(results) = &mut outcome {
+        for result in results.iter_mut().filter(|result| result.is_replay) {
+            *result = TransferResult::new(result.status, result.height);
+        }
+    }
+    outcome
 }
 
 /// Returns true if `bank` has registered `alias` itself, so that it identifies `bank` for good.

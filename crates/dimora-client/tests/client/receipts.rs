@@ -222,7 +222,6 @@ async fn second_execution_of_a_call_is_no_duplicate() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the call's own resend is reported as a duplicate")]
 async fn second_execution_is_no_duplicate_while_the_nodes_answer_no_query() {
     let mock = MockCluster::start().await;
     let client = mock.create_client(1);
