@@ -7,13 +7,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use dimora_dispatch::{NodeFailure, NodeFailures, find_most_common};
-use dimora_types::{Answer, Currency, NodeId, NodeQuery, PublicKey, Refusal, Timestamp};
+use dimora_types::{Answer, NodeId, NodeQuery, PublicKey, Refusal, Timestamp};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::Client;
+use crate::cursor::AccountId;
 use crate::error::ClientError;
 use crate::node_queries::build_answer_failure;
 
@@ -187,64 +188,67 @@ impl Client {
         }
     }
 
-    /// Returns the `bound_timeout` for a caller that reports the usable start.
-    pub(crate) fn get_bound_timeout(&self) -> Duration {
-        (self.resend_delay().saturating_mul(WIDENING_DELAY_FACTOR)).min(self.timeout())
-    }
-
-    /// Succeeds if f+1 nodes know that this bank's entry `sequence` is before `time`.
-    ///
-    /// A usable start needs the bounds of 2f+1 nodes, and a node that was restored from a snapshot
-    /// may have none. Once the check has failed, the other nodes have `bound_timeout` to send theirs.
-    pub(crate) async fn check_entry_before(
+    /// Returns true if f+1 nodes know that the entry at `index` is before `time`, and false once 2f+1
+    /// do not.
+    pub(crate) async fn is_entry_before(
         &self,
-        currency: Currency,
-        sequence: u64,
+        account: &AccountId,
+        index: u64,
         time: Timestamp,
-        bound_timeout: Duration,
-    ) -> Result<(), ClientError> {
-        let (bank, cluster) = (self.bank()?, self.cluster());
+    ) -> Result<bool, ClientError> {
+        let cluster = self.cluster();
         let committee = cluster.committee();
-        let query = NodeQuery::EntryTime {
-            bank,
-            currency,
-            sequence,
-        };
-        let mut round = QueryRound::new(self, query, |answer| match answer {
-            Answer::EntryTime(bound) => Some(bound),
-            _ => None,
-        });
-        let mut deadline = Instant::now() + self.timeout();
+        let deadline = Instant::now() + self.timeout();
+        let mut round = self.query_entry_time(account, index);
         loop {
-            let mut bounds: Vec<_> = round.answers.iter().map(|(.., bound)| *bound).collect();
-            bounds.sort_unstable();
-            let match_count = bounds.partition_point(|bound| *bound < time);
+            let bounds = round.answers.iter().map(|(.., bound)| *bound);
+            let match_count = bounds.filter(|bound| *bound < time).count();
             if match_count >= committee.weak_quorum() {
-                return Ok(());
+                return Ok(true);
             }
-            let has_failed =
-                bounds.len() - match_count + round.count_pruned_nodes() >= committee.quorum();
-            if has_failed && bounds.len() >= committee.quorum() {
-                // f+1 nodes accept any later time, and a correct node's bound is at least this one.
-                return Err(ClientError::PeriodPruned {
-                    last_sequence: sequence,
-                    oldest_time: Timestamp(bounds[committee.weak_quorum() - 1].0.saturating_add(1)),
-                });
-            }
-            if has_failed {
-                if bounds.len() + round.count_open_nodes() < committee.quorum() {
-                    return Err(ClientError::Refused(Refusal::Pruned));
-                }
-                deadline = deadline.min(Instant::now() + bound_timeout);
+            if round.answers.len() - match_count + round.count_pruned_nodes() >= committee.quorum()
+            {
+                return Ok(false);
             }
             round.start_attempts(usize::MAX);
             if !round.receive_result(deadline).await {
-                return Err(match has_failed {
-                    true => ClientError::Refused(Refusal::Pruned),
-                    false => round.into_error(),
-                });
+                return Err(round.into_error());
             }
         }
+    }
+
+    /// Returns a time that f+1 nodes know to be after the entry at `index`. A hostile node can make it
+    /// late, and a node that was restored from a snapshot may know none.
+    pub(crate) async fn fetch_time_after_entry(
+        &self,
+        account: &AccountId,
+        index: u64,
+    ) -> Option<Timestamp> {
+        let deadline = self.compute_hint_deadline();
+        let mut round = self.query_entry_time(account, index);
+        while round.answers.len() < self.cluster().committee().weak_quorum() {
+            round.start_attempts(usize::MAX);
+            round.receive_result(deadline).await.then_some(())?;
+        }
+        let bound = round.answers.iter().map(|(.., bound)| *bound).max()?;
+        Some(bound.saturating_add(Duration::from_millis(1)))
+    }
+
+    /// Returns the deadline for an answer that only makes an error more precise.
+    pub(crate) fn compute_hint_deadline(&self) -> Instant {
+        Instant::now() + (self.resend_delay() * WIDENING_DELAY_FACTOR).min(self.timeout())
+    }
+
+    fn query_entry_time(&self, account: &AccountId, index: u64) -> QueryRound<'_, Timestamp> {
+        let query = NodeQuery::EntryTime {
+            bank: account.bank,
+            currency: account.currency,
+            sequence: index + 1,
+        };
+        QueryRound::new(self, query, |answer| match answer {
+            Answer::EntryTime(bound) => Some(bound),
+            _ => None,
+        })
     }
 }
 

@@ -12,6 +12,9 @@ use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::TransportError;
 use dimora_types::{BankId, Currency, PublicKey, Refusal, RequestError, RequestFailure, Timestamp};
 
+/// The end of the year 9999.
+const MAX_FORMATTED_TIME: Timestamp = Timestamp(253_402_300_799_999);
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ClientError {
     #[error("no answer within {timeout:?}{failures}")]
@@ -27,25 +30,36 @@ pub enum ClientError {
     /// f+1 nodes gave a cause that a retry does not remove. This is the most common one.
     #[error("the nodes refused the request: {0}")]
     Refused(Refusal),
-    /// A statement starts at or before an entry that the nodes have pruned.
+    /// A statement needs entries that the nodes have pruned or lost.
     #[error(
-        "the cluster no longer stores entries 1 to {last_sequence} of this account; the oldest \
-         usable `from` is {}, and the lowest usable `after` is {last_sequence}",
-        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(oldest_time.0))
+        "the cluster no longer stores entries {first_sequence} to {last_sequence} of this account; \
+         the next usable `after` is {last_sequence}"
     )]
     PeriodPruned {
+        first_sequence: u64,
         last_sequence: u64,
-        oldest_time: Timestamp,
     },
-    /// A feed's cursor is before an entry that the nodes have pruned.
+    /// A feed has reached entries that the nodes have pruned or lost.
     #[error(
-        "the cluster no longer stores entries 1 to {last_sequence} of the {currency} account; the \
-         lowest usable cursor has `{currency}:{last_sequence}`, and skips any unread credit among them"
+        "the cluster no longer stores entries {first_sequence} to {last_sequence} of the {currency} \
+         account; the next usable cursor has `{currency}:{last_sequence}`, and skips any credit among them"
     )]
     CursorPruned {
         currency: Currency,
+        first_sequence: u64,
         last_sequence: u64,
     },
+    /// A cursor of this account names an entry that the ledger does not have.
+    #[error(
+        "the ledger was rolled back: the {currency} account no longer has the entry {sequence} that the \
+         cursor names; compare your bookings with a statement, and continue after the last entry that both have"
+    )]
+    RolledBack { currency: Currency, sequence: u64 },
+    /// A statement's bound could not be pinned.
+    #[error(
+        "ledger time has fallen or stands still, so the statement's bound has no final entry; try again"
+    )]
+    UnsteadyLedgerTime,
     /// A search by time would misplace entries if the nodes' clocks are slow, as the client's suggests.
     #[error(
         "ledger time has fallen near this period and is {} s behind this host's clock, so entries \
@@ -78,9 +92,51 @@ pub enum ClientError {
         sequence: u64,
         entry_count: u64,
     },
+    #[error(transparent)]
+    InvalidSelection(#[from] SelectionError),
+    /// The nil UUID is the value of an unset field, so different payments would share it.
+    #[error(
+        "the transfer at index {index} has the nil UUID as its id; give each transfer an id of its own"
+    )]
+    NilTransferId { index: usize },
     /// It takes more than f hostile nodes, or an incompatible version.
     #[error("f+1 nodes agree on an invalid answer: {0}")]
     InvalidAnswer(&'static str),
+}
+
+/// Why the bounds of a statement, or a cursor, select no range of this account.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SelectionError {
+    #[error("`from` ({}) is later than `to` ({})", format_time(*from), format_time(*to))]
+    ReversedPeriod { from: Timestamp, to: Timestamp },
+    /// One of the two was pinned under wrong clocks, by a statement without the other.
+    #[error(
+        "earlier statements have pinned `from` after entry {from_sequence} and `to` after entry \
+         {to_sequence}, under wrong clocks; keep `from`, choose a later `to`, and start no statement \
+         at this `to`, since it would repeat entries"
+    )]
+    ReversedPins {
+        from_sequence: u64,
+        to_sequence: u64,
+    },
+    #[error(
+        "`after` is {position}, or the cursor or `from` is there, and the selection ends at entry {last_sequence}"
+    )]
+    StartBeyondEnd { position: u64, last_sequence: u64 },
+    #[error("`through` is {through}, and the account has {entry_count} entries")]
+    ThroughBeyondEnd { through: u64, entry_count: u64 },
+    #[error("`through` and `to` exclude each other")]
+    ThroughWithTo,
+    #[error(
+        "the {currency} position of the cursor belongs to another cluster or bank, or was edited; \
+         `start` reads this account from its first entry"
+    )]
+    ForeignCursor { currency: Currency },
+}
+
+fn format_time(time: Timestamp) -> String {
+    let time = UNIX_EPOCH + Duration::from_millis(time.0.min(MAX_FORMATTED_TIME.0));
+    humantime::format_rfc3339_millis(time).to_string()
 }
 
 /// What a caller can do about a [`ClientError`].
@@ -102,6 +158,7 @@ impl ClientError {
             | Self::NoQuorum { .. }
             | Self::TooManyPending { .. }
             | Self::SlowLedgerTime { .. }
+            | Self::UnsteadyLedgerTime
             | Self::Closed => ClientErrorKind::Retryable,
             Self::Incompatible { .. }
             | Self::Refused(_)
@@ -114,6 +171,9 @@ impl ClientError {
             | Self::NoSigner
             | Self::Signer(_)
             | Self::InvalidRequest(_)
+            | Self::InvalidSelection(_)
+            | Self::NilTransferId { .. }
+            | Self::RolledBack { .. }
             | Self::CursorBeyondEnd { .. } => ClientErrorKind::NotSent,
         }
     }
@@ -163,12 +223,16 @@ impl ClientError {
             Self::NoQuorum { .. } => "no_quorum",
             Self::Incompatible { .. } => "incompatible",
             Self::Refused(_) | Self::PeriodPruned { .. } | Self::CursorPruned { .. } => "refused",
-            Self::SlowLedgerTime { .. } => "period_open",
+            Self::SlowLedgerTime { .. } | Self::UnsteadyLedgerTime => "period_open",
+            Self::RolledBack { .. } => "rolled_back",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",
             Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",
             Self::Signer(_) => "signer_failed",
-            Self::InvalidRequest(_) | Self::CursorBeyondEnd { .. } => "invalid_request",
+            Self::InvalidRequest(_)
+            | Self::InvalidSelection(_)
+            | Self::NilTransferId { .. }
+            | Self::CursorBeyondEnd { .. } => "invalid_request",
             Self::InvalidAnswer(_) => "invalid_answer",
         }
     }

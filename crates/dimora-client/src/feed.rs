@@ -4,17 +4,17 @@
 //! node for the next entry, which costs the ledger nothing. That answer is only a hint, so it also
 //! makes an ordered read every few seconds, which no node can falsify.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::fmt;
-use std::str::FromStr;
+use std::collections::VecDeque;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use dimora_types::{AccountEntry, Currency, Direction, HistoryRange, Refusal};
+use dimora_types::{AccountEntry, AccountState, Direction, HistoryRange};
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
+use crate::cursor::{Cursor, Position};
 use crate::error::ClientError;
 use crate::statement::StatementReader;
 
@@ -27,52 +27,6 @@ const CURSOR_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time without an ordered read. It bounds the delay of a credit that the entry node
 /// conceals, and of the first credit in a new currency.
 const ORDERED_READ_INTERVAL: Duration = Duration::from_secs(3);
-
-/// A position in the feed: the last entry consumed of each account. Its text is `EUR:12,USD:3`, or
-/// `start` for the default, which precedes every entry.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cursor(BTreeMap<Currency, u64>);
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not a cursor such as `start` or `EUR:12,USD:3`")]
-pub struct InvalidCursor(String);
-
-impl fmt::Display for Cursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let parts: Vec<_> = self
-            .0
-            .iter()
-            .map(|(code, count)| format!("{code}:{count}"))
-            .collect();
-        formatter.write_str(&if parts.is_empty() {
-            "start".to_owned()
-        } else {
-            parts.join(",")
-        })
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = InvalidCursor;
-
-    fn from_str(text: &str) -> Result<Self, InvalidCursor> {
-        let mut cursor = Self::default();
-        let mut add_part = |part: &str| {
-            let (currency, sequence) = part.split_once(':')?;
-            cursor
-                .0
-                .insert(currency.parse().ok()?, sequence.parse().ok()?)
-                .is_none()
-                .then_some(())
-        };
-        if text != "start" {
-            text.split(',')
-                .try_for_each(&mut add_part)
-                .ok_or(InvalidCursor(text.to_owned()))?;
-        }
-        Ok(cursor)
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credit {
@@ -93,8 +47,8 @@ pub enum FeedEvent {
 /// The credits of one bank, in ledger order within each currency.
 ///
 /// ```no_run
-/// # async fn run(client: dimora_client::Client) -> Result<(), Box<dyn std::error::Error>> {
-/// let mut feed = client.watch_credits("EUR:12".parse()?);
+/// # async fn run(client: dimora_client::Client, stored_cursor: &str) -> Result<(), Box<dyn std::error::Error>> {
+/// let mut feed = client.watch_credits(stored_cursor.parse()?);
 /// loop {
 ///     let credit = feed.read_credit().await?;
 ///     println!("{} arrived; resume from {}", credit.entry.id, credit.cursor);
@@ -114,21 +68,25 @@ struct FeedState {
     unreported_since: Option<Instant>,
     /// The statements of the last ordered read that have unread entries.
     statements: VecDeque<StatementReader>,
-    entries: VecDeque<AccountEntry>,
+    /// The rest of the last page, each with the position after it.
+    entries: VecDeque<(AccountEntry, Position)>,
+    /// False until the caller's cursor has been compared with the entries that it names.
+    is_cursor_verified: bool,
     /// True if the last ordered read found no new entry.
     is_idle: bool,
 }
 
 impl Client {
-    /// Returns the feed of the credits after `cursor`.
+    /// Returns the feed of the credits after `cursor`. The feed fails if the cursor counts another
+    /// history: with [`ClientError::RolledBack`], or with [`SelectionError::ForeignCursor`](crate::SelectionError).
     pub fn watch_credits(&self, cursor: Cursor) -> CreditFeed {
-        let (statements, entries) = Default::default();
         let state = FeedState {
             client: self.clone(),
             cursor,
             unreported_since: None,
-            statements,
-            entries,
+            statements: VecDeque::new(),
+            entries: VecDeque::new(),
+            is_cursor_verified: false,
             is_idle: false,
         };
         let events = stream::unfold(state, |mut state| async {
@@ -141,13 +99,15 @@ impl Client {
 
     /// Returns the cursor that follows every entry so far.
     pub async fn get_latest_cursor(&self) -> Result<Cursor, ClientError> {
-        let accounts = self.get_accounts().await?.value;
-        Ok(Cursor(
-            accounts
-                .iter()
-                .map(|account| (account.currency, account.entry_count))
-                .collect(),
-        ))
+        let accounts = self.get_accounts().await?;
+        let read_position = async |account: &AccountState| {
+            let mut statement = StatementReader::new(self, &accounts, account.currency)?;
+            statement.seek_after(account.entry_count)?;
+            statement.verify_previous_entry().await?;
+            Ok::<_, ClientError>((account.currency, statement.position))
+        };
+        let positions = try_join_all(accounts.value.iter().map(read_position)).await?;
+        Ok(Cursor(positions.into_iter().collect()))
     }
 }
 
@@ -175,8 +135,8 @@ impl CreditFeed {
 impl FeedState {
     async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
         loop {
-            if let Some(entry) = self.entries.pop_front() {
-                self.cursor.0.insert(entry.currency, entry.sequence);
+            if let Some((entry, position)) = self.entries.pop_front() {
+                self.cursor.0.insert(entry.currency, position);
                 if entry.direction == Direction::Credit {
                     self.unreported_since = None;
                     let cursor = self.cursor.clone();
@@ -189,7 +149,10 @@ impl FeedState {
                 self.unreported_since = None;
                 return Ok(FeedEvent::Cursor(self.cursor.clone()));
             } else if let Some(statement) = self.statements.front_mut() {
-                self.entries = read_entries(statement).await?.into();
+                for entry in read_entries(statement).await? {
+                    let position = Position::from_entry(&statement.history.account, &entry);
+                    self.entries.push_back((entry, position));
+                }
                 // The accounts take turns, so that a busy one does not hold up the others.
                 self.statements.rotate_left(1);
                 self.statements.retain(|statement| !statement.is_finished());
@@ -209,11 +172,25 @@ impl FeedState {
             self.cursor.0.entry(account.currency).or_default();
         }
         let mut statements = VecDeque::new();
-        for (&currency, &sequence) in &self.cursor.0 {
-            let mut statement = StatementReader::new(self.client.clone(), &accounts, currency);
-            statement.seek_after(sequence)?;
-            statements.extend((!statement.is_finished()).then_some(statement));
+        for (&currency, position) in &self.cursor.0 {
+            let mut statement = StatementReader::new(&self.client, &accounts, currency)?;
+            statement.seek_to_position(position.clone())?;
+            statements.push_back(statement);
         }
+        // No credit is delivered before the positions of all accounts are verified.
+        if !self.is_cursor_verified {
+            try_join_all(
+                statements
+                    .iter_mut()
+                    .map(StatementReader::verify_previous_entry),
+            )
+            .await?;
+            self.is_cursor_verified = true;
+        }
+        for statement in &statements {
+            (self.cursor.0).insert(statement.account().currency, statement.position.clone());
+        }
+        statements.retain(|statement| !statement.is_finished());
         Ok(statements)
     }
 
@@ -223,8 +200,8 @@ impl FeedState {
             sleep(HINT_INTERVAL - HINT_SPACING).await;
             let Ok(bank) = self.client.bank() else { return };
             let node = self.client.get_statistics().entry_node;
-            for (&currency, sequence) in &self.cursor.0 {
-                let first_sequence = sequence.saturating_add(1);
+            for (&currency, position) in &self.cursor.0 {
+                let first_sequence = position.sequence.saturating_add(1);
                 let range = HistoryRange {
                     bank,
                     currency,
@@ -242,18 +219,17 @@ impl FeedState {
     }
 }
 
-/// If the next entries are pruned, the error names the cursor from which the feed works.
+/// If the next entries are missing, the error names the cursor from which the feed works.
 async fn read_entries(statement: &mut StatementReader) -> Result<Vec<AccountEntry>, ClientError> {
     match statement.read_short_page().await {
-        Err(ClientError::Refused(Refusal::Pruned)) => {
-            Err(match statement.explain_pruning().await {
-                ClientError::PeriodPruned { last_sequence, .. } => ClientError::CursorPruned {
-                    currency: statement.account().currency,
-                    last_sequence,
-                },
-                error => error,
-            })
-        }
+        Err(ClientError::PeriodPruned {
+            first_sequence,
+            last_sequence,
+        }) => Err(ClientError::CursorPruned {
+            currency: statement.account().currency,
+            first_sequence,
+            last_sequence,
+        }),
         page => Ok(page?.entries),
     }
 }

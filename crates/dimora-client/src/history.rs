@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
-use dimora_types::{AccountEntry, Answer, Currency, HistoryRange, NodeQuery};
+use dimora_types::{AccountEntry, Answer, HistoryRange, NodeQuery, Refusal};
 use tokio::time::Instant;
 
 use crate::agreement::PruningQuorum;
 use crate::client::Client;
+use crate::cursor::AccountId;
 use crate::error::ClientError;
 use crate::query_size::MIN_QUERY_ENTRY_COUNT;
 
@@ -17,38 +18,40 @@ use crate::query_size::MIN_QUERY_ENTRY_COUNT;
 const GROWTH_TIMEOUT_DIVISOR: u32 = 10;
 const SHRINK_TIMEOUT_DIVISOR: u32 = 4;
 
-impl Client {
-    /// Returns exactly the entries with the indexes `range`. Entry 1 has index 0.
-    pub(crate) async fn fetch_entries(
+/// The first `entry_count` entries of one account, which never change. Entry 1 has index 0.
+#[derive(Clone)]
+pub(crate) struct AccountHistory {
+    pub client: Client,
+    pub account: AccountId,
+    pub entry_count: u64,
+}
+
+impl AccountHistory {
+    /// Returns `None` if the nodes no longer store the entry.
+    pub async fn fetch_entry(
         &self,
-        currency: Currency,
-        mut range: Range<u64>,
+        index: u64,
         pruning_quorum: PruningQuorum,
-    ) -> Result<Vec<AccountEntry>, ClientError> {
-        let mut entries = Vec::new();
-        while !range.is_empty() {
-            let first = self.fetch_first_entries(currency, range.clone(), pruning_quorum);
-            let mut first = first.await?;
-            range.start += first.len() as u64;
-            entries.append(&mut first);
-        }
-        Ok(entries)
+    ) -> Result<Option<AccountEntry>, ClientError> {
+        let entries = self.fetch_first_entries(index..index + 1, pruning_quorum);
+        Ok(entries.await?.and_then(|mut entries| entries.pop()))
     }
 
     /// Returns the first entries of `range`, which is not empty: at least one, within the timeout.
-    pub(crate) async fn fetch_first_entries(
+    /// `None` says that the nodes no longer store one of the entries that it has asked for.
+    pub async fn fetch_first_entries(
         &self,
-        currency: Currency,
         range: Range<u64>,
         pruning_quorum: PruningQuorum,
-    ) -> Result<Vec<AccountEntry>, ClientError> {
-        let (size, timeout) = (&self.session().query_size, self.timeout());
+    ) -> Result<Option<Vec<AccountEntry>>, ClientError> {
+        let size = &self.client.session().query_size;
+        let timeout = self.client.timeout();
         let deadline = Instant::now() + timeout;
         let mut count = size.get_entry_count().min(range.end - range.start);
         loop {
             let query = NodeQuery::History(HistoryRange {
-                bank: self.bank()?,
-                currency,
+                bank: self.account.bank,
+                currency: self.account.currency,
                 first_sequence: range.start + 1,
                 entry_count: count as u32,
             });
@@ -57,18 +60,22 @@ impl Client {
                 _ => None,
             };
             // Half of the timeout is left for a query of the smallest size.
-            let (is_smallest, started_at) = (count <= MIN_QUERY_ENTRY_COUNT, Instant::now());
+            let is_smallest = count <= MIN_QUERY_ENTRY_COUNT;
+            let started_at = Instant::now();
             let query_deadline = match is_smallest {
                 true => deadline,
                 false => started_at + timeout / 2,
             };
-            let answer = self.fetch_agreed_answer(query, extract, pruning_quorum, query_deadline);
+            let answer =
+                self.client
+                    .fetch_agreed_answer(query, extract, pruning_quorum, query_deadline);
             let entries = match answer.await {
                 Err(ClientError::Timeout { .. }) if !is_smallest => {
                     count = MIN_QUERY_ENTRY_COUNT;
                     size.lower_to(count);
                     continue;
                 }
+                Err(ClientError::Refused(Refusal::Pruned)) => return Ok(None),
                 result => result?,
             };
             let sequences = entries.iter().map(|entry| entry.sequence);
@@ -82,7 +89,7 @@ impl Client {
             } else if started_at.elapsed() > timeout / SHRINK_TIMEOUT_DIVISOR {
                 size.lower_to(count / 2);
             }
-            return Ok(entries);
+            return Ok(Some(entries));
         }
     }
 }

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use dimora_transport::HandshakeSigner;
 use dimora_types::{
     Digest, Operation, PublicKey, Query, SecretKey, Signature, SignedRequest, Submitter,
-    UnsignedRequest,
+    TransferId, UnsignedRequest,
 };
 
 use crate::error::ClientError;
+
+const NIL_TRANSFER_ID: TransferId = TransferId([0; 16]);
 
 /// An Ed25519 key that signs requests (32-byte digests) and TLS handshakes (130 bytes or more).
 ///
@@ -74,6 +76,11 @@ impl Identity {
     /// Each call has its own nonce, so the receipt of an earlier call cannot answer it.
     pub fn sign(&self, operation: &Operation) -> Result<Arc<SignedRequest>, ClientError> {
         let submitter = self.submitter.ok_or(ClientError::NoSigner)?;
+        if let Operation::Transfers(transfers) = operation
+            && let Some(index) = transfers.iter().position(|it| it.id == NIL_TRANSFER_ID)
+        {
+            return Err(ClientError::NilTransferId { index });
+        }
         let request =
             UnsignedRequest::with_nonce(submitter, self.public_key, rand::random(), operation)
                 .map_err(|error| ClientError::InvalidRequest(Arc::new(error)))?;

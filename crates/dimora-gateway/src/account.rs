@@ -1,12 +1,11 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
-use dimora_client::{Client, ClientError, Verified};
+use dimora_client::{Client, ClientError, EntrySelection, Verified};
 use dimora_types::{AccountEntry, AccountState, Currency, Direction, Outcome, Query, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::banks::BankResolver;
-use crate::export::{EntrySelection, StatementError, StatementRange};
 use crate::time::format_time;
 
 #[derive(Serialize, ToSchema)]
@@ -151,6 +150,9 @@ pub struct StatementPage {
     pub entries: Vec<Entry>,
     /// The value of `after` for the next page, or null if this is the last.
     pub next_after: Option<u64>,
+    /// The position after this page. Store it to continue later: unlike `after`, it is refused in
+    /// another history of the account.
+    pub cursor: String,
     /// `to` is after ledger time, so the period may get more entries.
     pub is_period_open: bool,
     pub height: u64,
@@ -161,31 +163,31 @@ impl StatementPage {
     pub async fn read(
         banks: &BankResolver,
         currency: Currency,
-        selection: EntrySelection,
+        selection: &EntrySelection,
         max_count: usize,
-    ) -> Result<Self, StatementError> {
-        let mut range = StatementRange::open(banks.client(), currency, selection).await?;
-        let (opening_balance, mut unconverted) = range.read_entries(max_count).await?;
-        let mut closing_balance = opening_balance;
+    ) -> Result<Self, ClientError> {
+        let mut period = banks.client().open_period(currency, selection).await?;
+        let mut page = period.read_page(max_count).await?;
+        let opening_balance = page.opening_balance;
         let mut entries = Vec::new();
         loop {
-            for entry in &unconverted {
-                closing_balance = entry.balance;
+            for entry in &page.entries {
                 entries.push(Entry::build(entry, banks).await?);
             }
-            if range.is_finished() || entries.len() >= max_count {
+            if period.is_finished() || entries.len() >= max_count {
                 break;
             }
-            unconverted = range.read_entries(max_count - entries.len()).await?.1;
+            page = period.read_page(max_count - entries.len()).await?;
         }
         Ok(Self {
             currency: currency.to_string(),
             opening_balance: opening_balance.format(currency),
-            closing_balance: closing_balance.format(currency),
+            closing_balance: page.closing_balance.format(currency),
             entries,
-            next_after: (!range.is_finished()).then(|| range.reader.position()),
-            is_period_open: selection.to.is_some_and(|to| to > range.reader.time()),
-            height: range.reader.height(),
+            next_after: (!period.is_finished()).then(|| period.statement().position()),
+            cursor: period.get_cursor().await?.to_string(),
+            is_period_open: selection.to.is_some() && period.end_time().is_none(),
+            height: period.statement().height(),
         })
     }
 }

@@ -27,13 +27,13 @@ pub enum Command {
     Statement(statement::Command),
     /// Print incoming credits as they arrive, each with the cursor to resume from
     #[command(after_help = "Example:
-  dimora account watch --cluster demo/cluster.toml --key demo/banks/bank-2.key --cursor EUR:12")]
+  dimora account watch --cluster demo/cluster.toml --key demo/banks/bank-2.key --cursor \"$cursor\"")]
     Watch(WatchOptions),
 }
 
 #[derive(Args)]
 pub struct WatchOptions {
-    /// Resume after this cursor; `start` replays every credit
+    /// Resume after this cursor, as a line has printed it; `start` replays every credit
     #[arg(long, default_value = "start")]
     cursor: Cursor,
     /// Skip the credits that have arrived so far

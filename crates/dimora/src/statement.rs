@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
+use dimora_client::{Cursor, EntrySelection};
 use dimora_gateway::account::{Entry, StatementPage};
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::export::{EntrySelection, StatementError, StatementExport, StatementFormat};
+use dimora_gateway::export::{StatementError, StatementExport, StatementFormat};
 use dimora_gateway::time::parse_period_bound;
 use dimora_types::{Currency, Timestamp};
 
@@ -28,6 +29,13 @@ pub struct Command {
     /// Start after the entry with this sequence number
     #[arg(long, value_name = "SEQUENCE", default_value_t = 0)]
     after: u64,
+    /// Start after the `cursor` of an earlier JSON page, or of a credit. Unlike --after, it is refused
+    /// in another history of the account
+    #[arg(long)]
+    cursor: Option<Cursor>,
+    /// End with the entry with this sequence number
+    #[arg(long, value_name = "SEQUENCE", conflicts_with = "to")]
+    through: Option<u64>,
     /// Start at this date (UTC) or RFC 3339 time
     #[arg(long, value_name = "TIME", value_parser = parse_period_bound)]
     from: Option<Timestamp>,
@@ -68,7 +76,9 @@ impl Command {
         );
         let banks = BankResolver::new(self.client.create_bank_client().await?.0);
         let selection = EntrySelection {
+            cursor: self.cursor.unwrap_or_default(),
             after: self.after,
+            through: self.through,
             from: self.from,
             to: self.to,
         };
@@ -77,8 +87,8 @@ impl Command {
             Some(Format::Camt053) => StatementFormat::Camt053,
             None => {
                 let page =
-                    StatementPage::read(&banks, self.currency, selection, self.limit as usize);
-                return print_page(&page.await?, output);
+                    StatementPage::read(&banks, self.currency, &selection, self.limit as usize);
+                return print_page(&page.await.map_err(StatementError::from)?, output);
             }
         };
         let mut file = self
@@ -86,7 +96,7 @@ impl Command {
             .as_deref()
             .map(OutputFile::create_private)
             .transpose()?;
-        let export = StatementExport::open(&banks, self.currency, selection, format).await;
+        let export = StatementExport::open(&banks, self.currency, &selection, format).await;
         let mut export = export.map_err(|error| match error {
             StatementError::OpenPeriod { .. } => ExitStatus::Unknown.into_error(error),
             error => error.into(),

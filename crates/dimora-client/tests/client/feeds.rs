@@ -130,8 +130,13 @@ async fn feed_delivers_every_stored_credit_before_lost_entries() {
         assert_eq!(feed.read_credit().await.unwrap().entry.sequence, sequence);
     }
     let error = feed.read_credit().await.unwrap_err();
-    let ClientError::CursorPruned { last_sequence, .. } = error else {
-        panic!("{error}");
-    };
-    assert_eq!(last_sequence, 25);
+    let is_named = matches!(
+        error,
+        ClientError::CursorPruned {
+            first_sequence: 18,
+            last_sequence: 25,
+            ..
+        }
+    );
+    assert!(is_named, "{error}");
 }

@@ -1,9 +1,11 @@
 //! Queries for history while nodes prune, fail or lose their keys.
 
+use std::fmt::Debug;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::{ClientConfig, ClientError, ClusterContext, StatementReader};
+use dimora_client::{ClientConfig, ClientError, ClusterContext, EntrySelection, StatementReader};
 use dimora_types::*;
 
 use crate::mock::{Lie, MockCluster, create_transfer};
@@ -20,6 +22,17 @@ async fn start_with_entries() -> (Arc<MockCluster>, StatementReader, Vec<Timesta
     let statement = client.open_statement(Currency::EUR).await.unwrap();
     let entries = statement.clone().read_page(40).await.unwrap().entries;
     (mock, statement, entries.iter().map(|it| it.time).collect())
+}
+
+/// Returns the sequence numbers that `result` names as missing.
+fn get_missing_range<T: Debug>(result: Result<T, ClientError>) -> RangeInclusive<u64> {
+    match result {
+        Err(ClientError::PeriodPruned {
+            first_sequence,
+            last_sequence,
+        }) => first_sequence..=last_sequence,
+        result => panic!("expected PeriodPruned, found {result:?}"),
+    }
 }
 
 #[tokio::test]
@@ -57,19 +70,14 @@ async fn query_for_the_time_of_a_pruned_entry_is_repeated_after_overload() {
 async fn pruning_error_names_the_last_pruned_entry_although_earlier_ones_are_readable() {
     let (mock, mut statement, times) = start_with_entries().await;
     (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(30)));
-    let search_error = statement.count_entries_before(times[0]).await.unwrap_err();
+    assert_eq!(
+        get_missing_range(statement.count_entries_before(times[0]).await),
+        1..=29
+    );
     statement.seek_after(2).unwrap();
-    for error in [search_error, statement.explain_pruning().await] {
-        let ClientError::PeriodPruned {
-            last_sequence: 29,
-            oldest_time,
-        } = error
-        else {
-            panic!("{error}");
-        };
-        let count = statement.count_entries_before(oldest_time).await.unwrap();
-        assert_eq!(count, 31);
-    }
+    assert_eq!(get_missing_range(statement.read_page(40).await), 4..=29);
+    statement.seek_after(29).unwrap();
+    assert_eq!(statement.read_page(40).await.unwrap().entries.len(), 11);
 }
 
 #[tokio::test]
@@ -84,18 +92,14 @@ async fn pruning_error_names_a_start_if_a_restored_node_answers_before_the_last_
     let client = mock.create_client_with(1, config);
     let statement = client.open_statement(Currency::EUR).await.unwrap();
     mock.refuse_entry_time_queries_at(3, 4);
-    let page_error = statement.explain_pruning().await;
-    let search_error = statement.count_entries_before(times[0]).await.unwrap_err();
-    for error in [page_error, search_error] {
-        let is_named = matches!(
-            error,
-            ClientError::PeriodPruned {
-                last_sequence: 29,
-                ..
-            }
-        );
-        assert!(is_named, "{error}");
-    }
+    assert_eq!(
+        get_missing_range(statement.clone().read_page(40).await),
+        1..=29
+    );
+    assert_eq!(
+        get_missing_range(statement.count_entries_before(times[0]).await),
+        1..=29
+    );
 }
 
 #[tokio::test]
@@ -210,13 +214,13 @@ async fn pruning_error_skips_no_entry_of_an_oldest_block_with_several_pages() {
             40 + stored_count
         );
         (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(40)));
-        let search_error = statement.count_entries_before(times[0]).await.unwrap_err();
-        for error in [search_error, statement.explain_pruning().await] {
-            let ClientError::PeriodPruned { last_sequence, .. } = error else {
-                panic!("{error}");
-            };
-            assert_eq!(last_sequence, 40, "stored_count is {stored_count}");
-        }
+        let search_range = get_missing_range(statement.count_entries_before(times[0]).await);
+        let page_range = get_missing_range(statement.clone().read_page(40).await);
+        assert_eq!(
+            [search_range, page_range],
+            [1..=40, 1..=40],
+            "stored_count is {stored_count}"
+        );
     }
 }
 
@@ -237,42 +241,42 @@ async fn search_finds_every_stored_entry_around_lost_ones() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "last_sequence 25 skips stored entries")]
 async fn pruning_error_skips_no_stored_entry_between_two_losses() {
     let (mock, statement, times) = start_with_entries().await;
     (0..4).for_each(|index| mock.set_lie(index, Lie::LateBound));
-    let error = statement.count_entries_before(times[0]).await.unwrap_err();
-    let ClientError::PeriodPruned { last_sequence, .. } = error else {
-        panic!("{error}");
-    };
-    assert!(
-        last_sequence == 10,
-        "last_sequence {last_sequence} skips stored entries"
+    assert_eq!(
+        get_missing_range(statement.count_entries_before(times[0]).await),
+        1..=10
     );
 }
 
-/// A known issue. The named start is correct, and a statement has no way to skip the second loss.
 #[tokio::test]
-#[should_panic(expected = "the statement after entry 10 fails")]
 async fn statement_from_the_named_start_is_readable_after_two_losses() {
     let (mock, mut statement, times) = start_with_entries().await;
     (0..4).for_each(|index| mock.set_lie(index, Lie::TwoLosses));
-    let error = statement.count_entries_before(times[0]).await.unwrap_err();
-    let ClientError::PeriodPruned { last_sequence, .. } = error else {
-        panic!("{error}");
-    };
-    statement.seek_after(last_sequence).unwrap();
-    let page = statement.read_page(40).await;
-    assert!(
-        !matches!(page, Err(ClientError::Refused(Refusal::Pruned))),
-        "the statement after entry {last_sequence} fails"
+    assert_eq!(
+        get_missing_range(statement.count_entries_before(times[0]).await),
+        1..=10
     );
+    statement.seek_after(10).unwrap();
+    assert_eq!(get_missing_range(statement.read_page(40).await), 20..=25);
+
+    let client = mock.create_client(1);
+    for (after, through) in [(10, 19), (25, 40)] {
+        let selection = EntrySelection {
+            after,
+            through: Some(through),
+            ..EntrySelection::default()
+        };
+        let mut period = client.open_period(Currency::EUR, &selection).await.unwrap();
+        let entries = period.read_page(40).await.unwrap().entries;
+        assert!(entries.iter().map(|it| it.sequence).eq(after + 1..=through));
+    }
 }
 
-/// A known issue. The nodes bound a pruned entry by the uncorrected time of a stored one.
+/// The nodes bound a pruned entry by the time of their oldest block, which is 8 hours ahead here.
 #[tokio::test]
-#[should_panic(expected = "oldest_time is in the future")]
-async fn pruning_error_names_a_past_time_after_fast_clocks() {
+async fn pruning_error_skips_no_stored_entry_and_names_no_time_after_fast_clocks() {
     const HOUR: Duration = Duration::from_secs(3600);
     let mock = MockCluster::start().await;
     let client = mock.create_client(1);
@@ -281,14 +285,10 @@ async fn pruning_error_names_a_past_time_after_fast_clocks() {
         let transfer = create_transfer(id, 2, 1);
         client.send_transfer(transfer).await.unwrap();
     }
-    let statement = client.open_statement(Currency::EUR).await.unwrap();
+    let mut statement = client.open_statement(Currency::EUR).await.unwrap();
     (0..4).for_each(|index| mock.set_lie(index, Lie::PrunedHistory(2)));
-    let error = statement.explain_pruning().await;
-    let ClientError::PeriodPruned { oldest_time, .. } = error else {
-        panic!("{error}");
-    };
-    assert!(
-        oldest_time < statement.time().saturating_add(HOUR),
-        "oldest_time is in the future"
+    assert_eq!(
+        statement.read_page(5).await.unwrap_err().to_string(),
+        "the cluster no longer stores entries 1 to 2 of this account; the next usable `after` is 2"
     );
 }

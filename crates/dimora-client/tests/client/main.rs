@@ -1,10 +1,11 @@
 //! The client against mock nodes that lie.
 
+mod cursors;
 mod feeds;
 mod history_queries;
 mod mock;
+mod periods;
 mod receipts;
-mod statement_exports;
 mod statements;
 mod timeouts;
 mod updates;

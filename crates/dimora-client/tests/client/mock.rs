@@ -98,7 +98,12 @@ pub struct MockCluster {
 
 impl MockCluster {
     pub async fn start() -> Arc<Self> {
-        let mut spec = TestCluster::build_spec(4, 3);
+        Self::start_with_banks(3).await
+    }
+
+    /// The cluster id depends on `bank_count`, and not on the ports.
+    pub async fn start_with_banks(bank_count: u32) -> Arc<Self> {
+        let mut spec = TestCluster::build_spec(4, bank_count);
         let mut listeners = Vec::new();
         for node in &mut spec.nodes {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -167,6 +172,27 @@ impl MockCluster {
         read_wall_clock()
             .saturating_add(*self.certified_clock_lead.lock().unwrap())
             .saturating_sub(*self.clock_lag.lock().unwrap())
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.state.lock().unwrap().blocks.len() as Height
+    }
+
+    /// Returns all nodes to their state after block `height`, as copied directories do.
+    pub fn roll_back(&self, height: Height) {
+        let state = &mut *self.state.lock().unwrap();
+        state.blocks.truncate(height as usize);
+        state.receipts.retain(|receipt| receipt.height() <= height);
+        state.ledger = Ledger::new(&self.cluster.file);
+        state.store = MemoryStore::default();
+        for block in &state.blocks {
+            state.ledger.execute_block(&mut state.store, block).unwrap();
+        }
+    }
+
+    /// Executes `requests` in one block, without a client.
+    pub fn execute_requests(&self, requests: Vec<Arc<SignedRequest>>) -> Vec<Outcome> {
+        self.execute_block(&mut self.state.lock().unwrap(), requests)
     }
 
     /// Counts the updates that all correct nodes together have sent.
@@ -365,21 +391,6 @@ impl MockCluster {
                 ClientMessage::Query { query, .. } if self.ignore_query(node, &query) => continue,
                 ClientMessage::Query {
                     id,
-                    query:
-                        NodeQuery::FirstOperations {
-                            bank,
-                            height,
-                            request_digest,
-                        },
-                } => {
-                    let block = &self.state.lock().unwrap().blocks[height as usize - 1];
-                    let result = Ok(Answer::FirstOperations(
-                        block.list_first_operations(bank, request_digest),
-                    ));
-                    NodeMessage::Answer { id, result }
-                }
-                ClientMessage::Query {
-                    id,
                     query: NodeQuery::Status,
                 } => NodeMessage::Answer {
                     id,
@@ -455,7 +466,7 @@ impl MockCluster {
         let state = &mut *self.state.lock().unwrap();
         let neighbours = state
             .lost_receipt_neighbours
-            .take_if(|_| request.transfer_count() > 0);
+            .take_if(|_| request.item_count() > 0);
         let Some([mut requests, later]) = neighbours else {
             return false;
         };

@@ -313,3 +313,52 @@ async fn two_phase_transfer_that_ends_before_its_resend_is_no_duplicate() {
         assert!(repeat.status == first.status && repeat.is_duplicate);
     }
 }
+
+#[tokio::test]
+async fn second_execution_of_a_resolution_is_no_duplicate() {
+    let mock = MockCluster::start().await;
+    let transfer = Transfer {
+        is_two_phase: true,
+        ..create_transfer(1, 2, 1)
+    };
+    let key = TransferKey {
+        payer: BankId(1),
+        id: transfer.id,
+    };
+    mock.create_client(1).send_transfer(transfer).await.unwrap();
+    let payee = mock.create_client(2);
+    for is_duplicate in [false, true] {
+        mock.lose_next_receipt();
+        let result = payee.resolve_transfer(key, Decision::Accept).await.unwrap();
+        assert_eq!(result.value.status, TransferStatus::Settled);
+        assert_eq!(result.value.is_duplicate, is_duplicate);
+    }
+}
+
+#[tokio::test]
+async fn nil_id_is_refused_for_a_new_transfer_and_can_still_be_read() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    let transfers = [1, 0].map(|id| create_transfer(id, 2, 1));
+    let error = client.send_transfers(transfers.to_vec()).await.unwrap_err();
+    assert!(
+        matches!(error, ClientError::NilTransferId { index: 1 }),
+        "{error}"
+    );
+    assert!(!error.is_outcome_unknown() && mock.get_height() == 0);
+
+    let earlier_release = Operation::Transfers(transfers.into());
+    let payer = BankId(1);
+    let request = mock
+        .cluster
+        .sign_request(Submitter::Bank(payer), &earlier_release);
+    mock.execute_requests(vec![request]);
+    let record = client
+        .get_transfer(TransferKey {
+            payer,
+            id: 0.into(),
+        })
+        .await
+        .unwrap();
+    assert_eq!(record.value.unwrap().status, TransferStatus::Settled);
+}

@@ -114,7 +114,7 @@ async fn feed_resumes_from_each_cursor_without_gap_or_repeat() {
         );
         cursor = credit.cursor.to_string();
     }
-    assert_eq!(cursor, "EUR:9");
+    assert!(cursor.starts_with("EUR:9-"), "{cursor}");
 }
 
 #[tokio::test]
@@ -134,7 +134,17 @@ async fn entry_node_cannot_conceal_a_credit_from_a_waiting_feed() {
 
 #[tokio::test]
 async fn invalid_cursor_is_refused() {
-    for text in ["", "EUR", "EUR:-1", "EUR:1,EUR:2", "XYZ:1", "EUR:1,"] {
+    for text in [
+        "",
+        "EUR",
+        "EUR:-1",
+        "EUR:1,EUR:2",
+        "XYZ:1",
+        "EUR:1,",
+        "EUR:1-",
+        "EUR:1-5f0c1a",
+        "EUR:0-5f0c1a9e",
+    ] {
         assert!(text.parse::<Cursor>().is_err(), "{text:?}");
     }
     let client = MockCluster::start().await.create_client(1);
@@ -197,27 +207,6 @@ async fn search_by_time_is_refused_near_a_fall_while_the_clocks_of_the_nodes_are
     }
     mock.set_clock_lag(Duration::ZERO);
     assert_eq!(count_entries_before(&client, time).await.unwrap(), 0);
-}
-
-/// A known issue. The lead stands for the true time, so the client's clock is as slow as the nodes' become.
-/// That looks the same as fast clocks that are corrected.
-#[tokio::test]
-#[should_panic(expected = "the entry counts before its own time")]
-async fn search_by_time_is_right_while_the_clocks_of_the_nodes_and_the_client_are_slow() {
-    let mock = MockCluster::start().await;
-    let client = mock.create_client(1);
-    mock.set_clock_lead(Duration::from_secs(3600));
-    let time = read_wall_clock().saturating_add(Duration::from_secs(3540));
-    client
-        .send_transfer(create_transfer(1, 2, 1))
-        .await
-        .unwrap();
-    mock.set_clock_lead(Duration::ZERO);
-    let result = count_entries_before(&client, time).await;
-    assert!(
-        !matches!(result, Ok(1)),
-        "the entry counts before its own time"
-    );
 }
 
 #[tokio::test]

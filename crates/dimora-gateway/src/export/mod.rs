@@ -3,11 +3,9 @@
 mod csv;
 mod statement;
 mod statement_export;
-mod statement_range;
 mod status_report;
 mod xml;
 
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
-pub use statement_export::StatementExport;
-pub use statement_range::{EntrySelection, StatementError, StatementRange};
+pub use statement_export::{StatementError, StatementExport};
 pub use status_report::{ReportBuilder, ReportFormat, is_status_report};

@@ -42,6 +42,9 @@ pub struct StatementSummary {
     pub closing_balance: Balance,
     pub opening_time: Timestamp,
     pub closing_time: Timestamp,
+    /// If false, no statement can start at `closing_time` without a gap or an overlap, so camt.053 states
+    /// no period.
+    pub is_closing_time_pinned: bool,
     pub created_at: Timestamp,
 }
 
@@ -140,11 +143,17 @@ fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     let mut xml = XmlBuilder::start_message("camt.053.001.08", "BkToCstmrStmt", summary.created_at);
     xml.open_element("Stmt");
     xml.add_id("Id", &derive_statement_id(summary));
-    xml.add_text("CreDtTm", &format_time(summary.created_at));
-    xml.add_element("FrToDt", |xml| {
-        xml.add_text("FrDtTm", &format_time(summary.opening_time));
-        xml.add_text("ToDtTm", &format_time(summary.closing_time));
+    xml.add_element("RptgSeq/FrToSeq", |xml| {
+        xml.add_text("FrSeq", &summary.first_sequence.to_string());
+        xml.add_text("ToSeq", &summary.last_sequence.to_string());
     });
+    xml.add_text("CreDtTm", &format_time(summary.created_at));
+    if summary.is_closing_time_pinned {
+        xml.add_element("FrToDt", |xml| {
+            xml.add_text("FrDtTm", &format_time(summary.opening_time));
+            xml.add_text("ToDtTm", &format_time(summary.closing_time));
+        });
+    }
     xml.add_element("Acct", |xml| {
         xml.add_text("Id/Othr/Id", &format!("{}-{currency}", owner.id));
         xml.add_text("Ccy", currency.as_str());

@@ -1,16 +1,32 @@
 //! Turns a range of an account's history into a statement file.
 
-use dimora_client::{ClientError, read_wall_clock};
-use dimora_types::{AccountEntry, Currency, MAX_PAGE_ENTRY_COUNT};
+use dimora_client::{ClientError, EntrySelection, PeriodReader, read_wall_clock};
+use dimora_types::{AccountEntry, Currency, MAX_PAGE_ENTRY_COUNT, Timestamp};
 
 use super::statement::{StatementBuilder, StatementFormat, StatementSummary};
-use super::statement_range::{EntrySelection, StatementError, StatementRange};
 use crate::banks::BankResolver;
+use crate::time::format_time;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StatementError {
+    #[error(
+        "`to` ({}) is after ledger time ({}), and CSV cannot say that more entries may follow; \
+         export the period when it has ended, or omit `to`",
+        format_time(*to),
+        format_time(*ledger_time)
+    )]
+    OpenPeriod {
+        to: Timestamp,
+        ledger_time: Timestamp,
+    },
+    #[error("cannot read the statement")]
+    Client(#[from] ClientError),
+}
 
 /// Produces a statement file one page at a time.
 pub struct StatementExport {
     banks: BankResolver,
-    range: StatementRange,
+    period: PeriodReader,
     /// The entries of the first page, until they have been returned.
     first_entries: Option<Vec<AccountEntry>>,
     /// `None` once the last chunk has been returned.
@@ -21,48 +37,57 @@ impl StatementExport {
     pub async fn open(
         banks: &BankResolver,
         currency: Currency,
-        selection: EntrySelection,
+        selection: &EntrySelection,
         format: StatementFormat,
     ) -> Result<Self, StatementError> {
-        let mut range = StatementRange::open(banks.client(), currency, selection).await?;
-        let (position, ledger_time) = (range.reader.position(), range.reader.time());
-        let closing_time = match (selection.to, format) {
-            (Some(to), _) if to <= ledger_time => to,
-            (Some(to), StatementFormat::Csv) => {
-                return Err(StatementError::OpenPeriod { to, ledger_time });
-            }
-            (None, StatementFormat::Csv) => ledger_time,
-            (_, StatementFormat::Camt053) => range.close_period(banks.client()).await?,
+        let client = banks.client();
+        let mut period = match format {
+            StatementFormat::Csv => client.open_period(currency, selection).await?,
+            StatementFormat::Camt053 => client.open_pinned_period(currency, selection).await?,
         };
-        let ((opening_balance, first_entry_time), (closing_balance, _)) = futures::try_join!(
-            range.read_boundary(position),
-            range.read_boundary(range.last_sequence)
-        )?;
-        let opening_time = selection
-            .from
-            .filter(|_| position > selection.after || position == 0);
+        let ledger_time = period.statement().time();
+        if let (Some(to), None) = (selection.to, period.end_time()) {
+            return Err(StatementError::OpenPeriod { to, ledger_time });
+        }
+        let position = period.statement().position();
+        // It is read before any output, so that a start in pruned history is an error and no abort.
+        let first_page = period.read_page(MAX_PAGE_ENTRY_COUNT).await?;
+        let last_entry = if period.is_finished() {
+            first_page.entries.last().cloned()
+        } else {
+            let mut statement = period.statement().clone();
+            statement.seek_after(period.last_sequence() - 1)?;
+            statement.read_page(1).await?.entries.pop()
+        };
+        let closing_time = match (period.end_time(), &last_entry) {
+            (Some(end_time), _) => end_time,
+            (None, Some(entry)) => entry.time,
+            (None, None) => {
+                // The balance of an empty range has held until the next entry.
+                let next = period.statement().clone().read_page(1).await?.entries.pop();
+                next.map_or(ledger_time, |entry| entry.time)
+            }
+        };
+        let after = (selection.after).max(selection.cursor.get_sequence(currency));
+        let opening_time = (selection.from.filter(|_| position > after || position == 0))
+            .or(first_page.entries.first().map(|entry| entry.time));
         let summary = StatementSummary {
-            owner: banks.get_bank(banks.client().bank()?).await?,
+            owner: banks.get_bank(client.bank()?).await?,
             currency,
             first_sequence: position + 1,
-            last_sequence: range.last_sequence,
-            opening_balance,
-            closing_balance,
-            opening_time: opening_time.unwrap_or(first_entry_time).min(closing_time),
+            last_sequence: period.last_sequence(),
+            opening_balance: first_page.opening_balance,
+            closing_balance: last_entry.map_or(first_page.closing_balance, |entry| entry.balance),
+            opening_time: opening_time.unwrap_or(closing_time).min(closing_time),
             closing_time,
+            is_closing_time_pinned: period.end_time().is_some(),
             created_at: read_wall_clock(),
-        };
-        let builder = Some(StatementBuilder::new(format, &summary));
-        // Some entries outlast their blocks, so only a whole page shows that the start is pruned.
-        let first_entries = match range.is_finished() {
-            true => None,
-            false => Some(range.read_entries(MAX_PAGE_ENTRY_COUNT).await?.1),
         };
         Ok(Self {
             banks: banks.clone(),
-            range,
-            first_entries,
-            builder,
+            period,
+            first_entries: Some(first_page.entries),
+            builder: Some(StatementBuilder::new(format, &summary)),
         })
     }
 
@@ -73,11 +98,11 @@ impl StatementExport {
         };
         let entries = match self.first_entries.take() {
             Some(entries) => entries,
-            None if self.range.is_finished() => {
+            None if self.period.is_finished() => {
                 builder.finish_statement();
                 return Ok(Some(builder.take_output()));
             }
-            None => self.range.read_entries(MAX_PAGE_ENTRY_COUNT).await?.1,
+            None => self.period.read_page(MAX_PAGE_ENTRY_COUNT).await?.entries,
         };
         for entry in entries {
             builder.add_entry(&entry, self.banks.get_counterparty(&entry).await?.as_ref());

@@ -4,18 +4,18 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::Version;
 use axum::response::{IntoResponse, Response};
-use dimora_client::ClientError;
+use dimora_client::{ClientError, EntrySelection};
 use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, ReceiptFile};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::ApiError;
-use super::extract::{Path, Query};
+use super::extract::{Path, Query, parse_optional};
 use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
 use super::stream::build_streamed_response;
 use crate::account::{Account, AccountList, StatementPage};
-use crate::export::{EntrySelection, StatementExport, StatementFormat};
+use crate::export::{StatementExport, StatementFormat};
 use crate::time::parse_period_bound;
 
 const DEFAULT_PAGE_ENTRY_COUNT: usize = 100;
@@ -47,6 +47,10 @@ pub struct StatementOptions {
     /// Entries with a greater sequence number.
     #[serde(default)]
     after: u64,
+    /// Entries after the `cursor` of an earlier page, or of a credit.
+    cursor: Option<String>,
+    /// Entries up to this sequence number. It excludes `to`.
+    through: Option<u64>,
     /// Entries at or after this date (UTC) or RFC 3339 time.
     from: Option<String>,
     /// Entries before this date (UTC) or RFC 3339 time.
@@ -80,7 +84,8 @@ pub async fn get_accounts(
 /// Read a statement
 ///
 /// The opening balance plus the entries is the closing balance. A CSV or camt.053 response is
-/// streamed, and the connection is aborted if it cannot be completed.
+/// streamed, and the connection is aborted if it cannot be completed. The first use of a past time as
+/// `from` or `to` pins it to an entry for good.
 #[utoipa::path(get, path = "/v1/accounts/{currency}/statement",
     params(("currency" = String, Path, pattern = "^[A-Z]{3}$", example = "EUR"), StatementOptions),
     responses((status = 200, description = "Entries, oldest first", content(
@@ -98,7 +103,9 @@ pub async fn get_statement(
         time.map_err(|cause| ApiError::from_field(field, cause))
     };
     let selection = EntrySelection {
+        cursor: parse_optional("cursor", options.cursor.as_deref())?.unwrap_or_default(),
         after: options.after,
+        through: options.through,
         from: parse_bound("from", &options.from)?,
         to: parse_bound("to", &options.to)?,
     };
@@ -111,12 +118,12 @@ pub async fn get_statement(
         Format::Csv => (StatementFormat::Csv, CSV_CONTENT_TYPE),
         Format::Camt053 => (StatementFormat::Camt053, XML_CONTENT_TYPE),
         Format::Json => {
-            let page = StatementPage::read(&gateway.banks, currency, selection, limit).await?;
+            let page = StatementPage::read(&gateway.banks, currency, &selection, limit).await?;
             return Ok(Json(page).into_response());
         }
     };
     let permit = gateway.streams.acquire_permits(1)?;
-    let export = StatementExport::open(&gateway.banks, currency, selection, format).await?;
+    let export = StatementExport::open(&gateway.banks, currency, &selection, format).await?;
     let chunks = futures::stream::try_unfold(export, |mut export| async {
         Ok::<_, ClientError>(export.read_text().await?.map(|text| (text, export)))
     });

@@ -24,7 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 #[serde(deny_unknown_fields)]
 pub struct FeedOptions {
     /// `start` (the default), `now`, or the id of the last event that was processed.
-    #[param(example = "EUR:12")]
+    #[param(example = "EUR:12-31c14cf4cb9046e2c33acf6c")]
     cursor: Option<String>,
 }
 

@@ -63,7 +63,10 @@ impl ApiError {
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let status = match error {
-            ClientError::CursorBeyondEnd { .. } => StatusCode::BAD_REQUEST,
+            ClientError::CursorBeyondEnd { .. }
+            | ClientError::InvalidSelection(_)
+            | ClientError::NilTransferId { .. } => StatusCode::BAD_REQUEST,
+            ClientError::RolledBack { .. } => StatusCode::CONFLICT,
             _ if error.is_pruned() => StatusCode::SERVICE_UNAVAILABLE,
             _ if error.kind() == ClientErrorKind::Refused => StatusCode::FORBIDDEN,
             _ => StatusCode::SERVICE_UNAVAILABLE,
@@ -100,7 +103,6 @@ impl From<StatementError> for ApiError {
             StatementError::OpenPeriod { .. } => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "period_open", error)
             }
-            _ => Self::from_invalid(error),
         }
     }
 }

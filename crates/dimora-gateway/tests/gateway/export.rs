@@ -106,6 +106,7 @@ fn build_statement(format: StatementFormat) -> String {
         closing_balance: Balance(-150),
         opening_time: TIME,
         closing_time: TIME,
+        is_closing_time_pinned: true,
         created_at: TIME,
     };
     let entry = AccountEntry {
@@ -150,6 +151,7 @@ fn csv_statement_lists_booked_entries_with_references_as_text() {
 fn camt053_has_unsigned_amounts_and_escaped_text() {
     let xml = flatten_xml(&build_statement(StatementFormat::Camt053));
     for expected in [
+        "</Id><RptgSeq><FrToSeq><FrSeq>1</FrSeq><ToSeq>2</ToSeq></FrToSeq></RptgSeq><CreDtTm>",
         "OPBD</Cd></CdOrPrtry></Tp><Amt Ccy=\"EUR\">1.00</Amt><CdtDbtInd>CRDT<",
         "CLBD</Cd></CdOrPrtry></Tp><Amt Ccy=\"EUR\">1.50</Amt><CdtDbtInd>DBIT<",
         "<NtryRef>2</NtryRef><Amt Ccy=\"EUR\">2.50</Amt><CdtDbtInd>DBIT<",

@@ -159,25 +159,6 @@ fn an_entry_keeps_its_period_if_the_error_outlasts_it() {
     );
 }
 
-/// A known issue. Rises of at most 10 s are no jumps, so the fall counts as the end of fast clocks.
-#[test]
-#[should_panic(expected = "the entry counts at the time of the fall")]
-fn an_entry_keeps_its_period_if_slow_clocks_are_corrected_gradually() {
-    let mut cluster = Cluster::start();
-    cluster.run_for(30);
-    let (height, time) = (cluster.fixture.ledger.height(), cluster.true_time);
-    (-14..=0)
-        .step_by(2)
-        .for_each(|error_s| cluster.resume(1, error_s));
-    cluster.run_for(30);
-    let falls = cluster.fixture.ledger.time_falls();
-    assert_eq!(
-        falls.correct_time(height, time),
-        time,
-        "the entry counts at the time of the fall"
-    );
-}
-
 /// The first 3 s have the right time in the first history, and are 40 s ahead in the second.
 #[test]
 fn the_ledger_cannot_tell_slow_clocks_after_an_outage_from_fast_clocks_before_one() {

@@ -4,10 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::ClientError;
 use dimora_node::{Hooks, NodeConfig};
 use dimora_storage::*;
-use dimora_types::{Currency, Problem, Refusal};
+use dimora_types::{Currency, Problem};
 
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, TEST_TIMEOUT, wait_until};
@@ -327,10 +326,7 @@ async fn a_gap_in_the_log_is_a_problem_raises_the_disk_alert_and_is_not_called_p
     })
     .await;
     let error = statement.read_page(1000).await.unwrap_err();
-    assert!(
-        !matches!(error, ClientError::Refused(Refusal::Pruned)),
-        "{error}"
-    );
+    assert!(!error.is_pruned(), "{error}");
 }
 
 #[tokio::test]

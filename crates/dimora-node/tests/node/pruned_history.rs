@@ -50,7 +50,7 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
         statement.seek_after(7).unwrap();
         matches!(
             statement.read_page(1).await,
-            Err(ClientError::Refused(Refusal::Pruned))
+            Err(ClientError::PeriodPruned { .. })
         )
     })
     .await;
@@ -74,15 +74,14 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
     let error = count_entries_before(&quiet_bank, first_time)
         .await
         .unwrap_err();
-    let ClientError::PeriodPruned {
-        last_sequence: 8,
-        oldest_time,
-    } = error
-    else {
-        panic!("{error}");
-    };
-    let count = count_entries_before(&quiet_bank, oldest_time).await;
-    assert_eq!(count.unwrap(), 8);
+    let is_named = matches!(
+        error,
+        ClientError::PeriodPruned {
+            first_sequence: 1,
+            last_sequence: 8
+        }
+    );
+    assert!(is_named, "{error}");
 }
 
 #[tokio::test]
@@ -127,24 +126,23 @@ async fn statement_names_a_usable_start_after_all_nodes_have_lost_their_history(
     start_nodes(&mut cluster);
     cluster.wait_until_ready().await;
 
-    let mut usable_start = None;
-    wait_until("the refusal names a usable start", async || {
-        if let ClientError::PeriodPruned {
-            last_sequence,
-            oldest_time,
-        } = count_entries_before(&quiet_bank, lost_time)
-            .await
-            .unwrap_err()
-        {
-            usable_start = Some((last_sequence, oldest_time));
-        }
-        usable_start.is_some()
+    wait_until("the refusal names the lost entry", async || {
+        matches!(
+            count_entries_before(&quiet_bank, lost_time)
+                .await
+                .unwrap_err(),
+            ClientError::PeriodPruned {
+                first_sequence: 1,
+                last_sequence: 1
+            }
+        )
     })
     .await;
-    let (last_sequence, oldest_time) = usable_start.unwrap();
-    assert!(last_sequence == 1 && oldest_time > lost_time);
-    let count = count_entries_before(&quiet_bank, oldest_time).await;
-    assert_eq!(count.unwrap(), 1);
+    wait_until("a later period works", async || {
+        let later_time = pay(&payer, 3).await;
+        matches!(count_entries_before(&quiet_bank, later_time).await, Ok(1))
+    })
+    .await;
 }
 
 const REFERENCE: &str = "a reference that occurs once in the log";

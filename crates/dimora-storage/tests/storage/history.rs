@@ -359,7 +359,7 @@ fn a_loss_covers_a_damaged_run_that_is_ahead_of_the_log() {
     }
 }
 
-/// A statement names its usable start from those bounds.
+/// A search by time passes missing entries by those bounds.
 #[test]
 fn every_lost_entry_has_a_bound_that_is_not_older() {
     let script = Script::generate(44, 40, 3600);
@@ -406,7 +406,7 @@ fn every_lost_entry_has_a_bound_that_is_not_older() {
     }
 }
 
-/// Otherwise each query would move the usable start that it has just named.
+/// Otherwise each query would move the bound that it has just answered.
 #[test]
 fn a_query_records_a_loss_only_up_to_the_damaged_run() {
     let (script, disk) = (Script::generate(20, 40, 3600), SimulatedDisk::default());

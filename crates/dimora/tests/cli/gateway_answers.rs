@@ -12,7 +12,8 @@ use dimora_gateway::http::{Token, bind_listener, serve};
 use dimora_gateway::import::{ImportOptions, PaymentFile, Submission};
 use dimora_gateway::time::format_time;
 use dimora_types::{
-    Amount, BankId, ClusterFile, Currency, PublicKey, SecretKey, Signature, Transfer, TransferId,
+    Amount, BankId, ClusterFile, Currency, Operation, PublicKey, SecretKey, Signature,
+    SignedRequest, Transfer, TransferId,
 };
 use serde_json::{Value, json};
 
@@ -128,7 +129,14 @@ async fn nil_uuid_is_refused_as_a_new_id_and_its_status_can_be_read() {
     let id = TransferId::default();
     let transfer = Transfer::new(id, BankId(2), Amount(100), Currency::EUR, read_wall_clock());
     let client = create_client(&fixture, read_key(&fixture));
-    client.send_transfer(transfer).await.unwrap();
+    // The library refuses this id too, so the request is signed as an earlier release did it.
+    let request = SignedRequest::sign(
+        client.cluster().cluster_id(),
+        client.submitter().unwrap(),
+        &read_key(&fixture),
+        &Operation::Transfers(vec![transfer]),
+    );
+    client.submit(request.unwrap().into()).await.unwrap();
 
     let gateway = Gateway::start(&fixture, 1);
     let body = build_transfer(&id.to_string(), "bank-2");
@@ -268,7 +276,7 @@ fn feeds_report_the_cursor_after_a_debit() {
     gateway.post_json("/v1/transfers", &build_transfer("A", "bank-2"), 200);
     let mut events = gateway.watch_credits("", &[]);
     let (_, cursor, _) = events.find(|event| event.0 == "cursor").unwrap();
-    assert_eq!(cursor, "EUR:1");
+    assert!(cursor.starts_with("EUR:1-"), "{cursor}");
 
     let access = "--cluster cluster.toml --key banks/bank-1.key";
     let mut command =
@@ -282,6 +290,6 @@ fn feeds_report_the_cursor_after_a_debit() {
         .run_as_bank(2, "transfer send --to bank-1 --amount 1 --timeout 60s")
         .expect_code(0);
     assert!(process.wait().unwrap().success());
-    assert_eq!(cursors, ["cursor start", "cursor EUR:1"]);
-    assert!(lines.next().unwrap().ends_with("cursor EUR:2"));
+    assert_eq!(cursors, ["cursor start", &format!("cursor {cursor}")]);
+    assert!(lines.next().unwrap().contains("cursor EUR:2-"));
 }

@@ -3,6 +3,7 @@
 mod admin;
 mod bad_input;
 mod cluster_file;
+mod cursors;
 mod deployment;
 mod example_client;
 mod fixture;

@@ -90,17 +90,17 @@ fn a_period_needs_none_of_the_pruned_entries() {
     let page = Gateway::start(&fixture, 2).get_json(&path, 200);
     assert_eq!(page["entries"][0]["sequence"], 9);
 
-    for selection in ["--from 2020-01-01", "--after 3", ""] {
+    for (selection, first_sequence) in [("--from 2020-01-01", 1), ("--after 3", 4), ("", 1)] {
         let run = export(selection);
+        let message = format!(
+            "no longer stores entries {first_sequence} to 8 of this account; the next usable `after` is 8\n"
+        );
         assert!(
-            run.code == 3 && run.stdout.is_empty() && run.stderr.contains("no longer stores"),
+            run.code == 3 && run.stdout.is_empty() && run.stderr.ends_with(&message),
             "{run:?}"
         );
-        let (_, advice) = run.stderr.split_once("oldest usable `from` is ").unwrap();
-        let (oldest_time, advice) = advice.split_once(',').unwrap();
-        assert!(advice.ends_with("`after` is 8\n"), "{advice}");
-        check_period(&format!("--from {oldest_time}"), 2);
     }
+    check_period("--from 2020-01-01 --after 8", 2);
     check_period("--after 8", 2);
 }
 

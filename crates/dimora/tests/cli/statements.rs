@@ -56,6 +56,32 @@ fn a_contradictory_selection_is_refused() {
 }
 
 #[test]
+fn a_range_of_sequence_numbers_states_no_period() {
+    let fixture = Fixture::start_cluster(4);
+    for amount in 1..=3 {
+        let send = format!("transfer send --to bank-2 --amount {amount}");
+        fixture.run_as_bank(1, &send).expect_code(0);
+    }
+    let xml = export_statement(&fixture, "--after 1 --through 2")
+        .expect_code(0)
+        .stdout;
+    for name in ["FrSeq", "ToSeq", "NtryRef"] {
+        assert_eq!(list_values(&xml, name), ["2"], "{name}");
+    }
+    assert!(
+        xml.contains(">1000001.00<") && xml.contains(">1000003.00<") && !xml.contains("FrToDt")
+    );
+    export_statement(&fixture, "--through 4").expect_error(2, "has 3 entries");
+    let gateway = Gateway::start(&fixture, 2);
+    let page = gateway.get_json("/v1/accounts/EUR/statement?through=2", 200);
+    assert!(
+        page["closing_balance"] == "1000003.00" && page["next_after"].is_null(),
+        "{page}"
+    );
+    gateway.get_json("/v1/accounts/EUR/statement?through=2&to=2020-01-01", 400);
+}
+
+#[test]
 fn an_exported_statement_is_private_and_replaces_no_file() {
     let fixture = Fixture::start_cluster(4);
     export_statement(&fixture, "--output statement.xml").expect_code(0);
