@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use clap::Parser;
-use dimora_types::TransferId;
+use dimora_client::read_wall_clock;
+use dimora_gateway::import::generate_dated_id;
 use hdrhistogram::Histogram;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
@@ -54,7 +55,8 @@ impl Generator {
         let _permit = self.permits.acquire().await?;
         let connection = self.idle_connections.lock().unwrap().pop();
         let mut connection = connection.context("a connection has failed")?;
-        let (id, payee) = (TransferId::generate(), &self.arguments.payee);
+        let id = generate_dated_id(read_wall_clock());
+        let payee = &self.arguments.payee;
         let body = format!(
             r#"{{"id":"{id}","payee":"{payee}","amount":"0.01","currency":"EUR","reference":"{}"}}"#,
             "r".repeat(32)

@@ -214,7 +214,7 @@ fn list_chain_failures(items: &[AmendableTransfer], results: &[TransferResult]) 
 
 /// What the first request decided is no duplicate of the call.
 fn merge_results((first, second): (&TransferResult, &TransferResult)) -> TransferResult {
-    let is_decided = first.status.as_outcome().is_some() && !first.is_duplicate;
+    let is_decided = !matches!(first.status, TransferStatus::Unknown(_)) && !first.is_duplicate;
     TransferResult {
         is_duplicate: second.is_duplicate && !is_decided,
         ..*second

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use dimora_client::{Client, ClientError, ClientErrorKind, Verified};
 use dimora_types::{
-    FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus, UnknownReason,
+    ConflictReason, FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus,
+    UnknownReason,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -16,7 +17,8 @@ use crate::redating::{AmendableTransfer, send_transfers_with_redating};
 
 /// `settled` and `rejected` are final. `pending` is a two-phase transfer that awaits its payee.
 /// `unknown` is not an outcome: send the same transfer again, with the same id. `conflict` means
-/// that the id belongs to a transfer with other details, which has `first_status`: do not pay again.
+/// that this id or a similar one belongs to an earlier transfer, which has `first_status`: do not pay
+/// again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -67,7 +69,7 @@ pub struct TransferReport {
     pub height: Option<u64>,
     /// True if an earlier submission decided `status`, so that this one moved no money.
     pub is_duplicate: bool,
-    /// In a conflict, the status of the first transfer under this id.
+    /// In a conflict, the status of the earlier transfer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_status: Option<Status>,
     /// In a conflict, why the first transfer was rejected.
@@ -87,7 +89,7 @@ impl TransferReport {
             id,
             status,
             reason: result.status.reason(),
-            iso_reason: code.map(|(iso_code, _)| iso_code),
+            iso_reason: code.as_ref().map(|(iso_code, _)| *iso_code),
             message: code.map(|(_, description)| description.into()),
             height: (status != Status::Unknown).then_some(result.height),
             is_duplicate: result.is_duplicate,
@@ -122,10 +124,7 @@ impl TransferReport {
         }
     }
 
-    pub(crate) fn from_call_result(
-        id: TransferId,
-        result: &Result<TransferResult, Arc<ClientError>>,
-    ) -> Self {
+    fn from_call_result(id: TransferId, result: &Result<TransferResult, Arc<ClientError>>) -> Self {
         match result {
             Ok(result) => Self::from_result(id, result),
             Err(error) => Self::from_error(id, error),
@@ -135,32 +134,50 @@ impl TransferReport {
 
 /// Returns the ISO 20022 reason code and the explanation of `status`. Each explanation fits the 105
 /// characters of pacs.002.
-pub fn describe_status(status: TransferStatus) -> Option<(&'static str, &'static str)> {
-    Some(match status {
+pub fn describe_status(status: TransferStatus) -> Option<(&'static str, String)> {
+    let (iso_code, text) = match status {
         TransferStatus::Settled | TransferStatus::Pending => return None,
         TransferStatus::Rejected(reason) => (reason.iso_code(), reason.description()),
-        TransferStatus::Unknown(reason @ UnknownReason::CreatedTooLongAgo) => (
-            reason.iso_code(),
-            "it is dated before the id window and may have settled; do not pay again if the statement shows it",
-        ),
-        TransferStatus::Unknown(reason) => (reason.iso_code(), reason.description()),
-        TransferStatus::Conflict(first_status) | TransferStatus::CheckConflict(_, first_status) => {
-            (
-                RejectReason::IdConflict.iso_code(),
-                match first_status {
-                    FirstStatus::Settled => {
-                        "a transfer with this id and other details has settled; do not pay again"
-                    }
-                    FirstStatus::Pending => {
-                        "a transfer with this id and other details is pending and may settle; do not pay again"
-                    }
-                    FirstStatus::Rejected(_) => {
-                        "a transfer with this id and other details was rejected, so neither has moved money"
-                    }
-                },
-            )
+        TransferStatus::Unknown(reason) => (reason.iso_code(), describe_unknown(reason)),
+        TransferStatus::Conflict(first_status) => {
+            let text = describe_conflict("this id and other details", first_status);
+            return Some((RejectReason::IdConflict.iso_code(), text));
         }
-    })
+        TransferStatus::CheckConflict(reason, first_status) => {
+            let attribute = match reason {
+                ConflictReason::SimilarId => "this payee and amount and a similar id",
+                ConflictReason::IdReused => "this id from before the id window",
+                ConflictReason::CustomersUnknown => "this id and unrecorded customers",
+            };
+            return Some((
+                reason.iso_code(),
+                describe_conflict(attribute, first_status),
+            ));
+        }
+    };
+    Some((iso_code, text.to_owned()))
+}
+
+fn describe_unknown(reason: UnknownReason) -> &'static str {
+    match reason {
+        UnknownReason::CreatedTooLongAgo => {
+            "it is dated before the id window and may have settled; do not pay again if the statement shows it"
+        }
+        UnknownReason::DateRequired => {
+            "the ledger keeps no more undated ids of this bank; send the same id with its creation time"
+        }
+        _ => reason.description(),
+    }
+}
+
+/// `attribute` is what the first transfer shares with this one.
+fn describe_conflict(attribute: &str, first_status: FirstStatus) -> String {
+    let outcome = match first_status {
+        FirstStatus::Settled => "has settled; do not pay again",
+        FirstStatus::Pending => "is pending and may settle; do not pay again",
+        FirstStatus::Rejected(_) => "was rejected, so neither has moved money",
+    };
+    format!("a transfer with {attribute} {outcome}")
 }
 
 /// Explains the `not_found` of a read among the bank's own transfers. `payer_option` is how the

@@ -30,10 +30,9 @@ pub struct FileOptions {
     decimal_separator: Option<String>,
     /// The encoding of a file without a byte order mark, such as `windows-1252`; default UTF-8.
     encoding: Option<String>,
-    /// When the file was first sent (RFC 3339; default now). If it is set, sending the file after
-    /// the id window pays nothing.
+    /// When the file was first sent (RFC 3339). Without it, the ledger keeps undated ids for good.
     created_at: Option<String>,
-    /// Pays transfers that the file dates before the id window. Any that was paid then is paid again.
+    /// Pays transfers that the file dates before the id window. Any that was paid under that date is paid again.
     #[serde(default)]
     #[param(required = false)]
     allow_old_file: bool,
@@ -46,8 +45,7 @@ pub struct FileOptions {
 /// The body is pacs.008, pacs.009 or CSV, up to 64 MiB. It is checked completely before anything is
 /// sent. The answer is pacs.002 for XML and CSV for CSV, or JSON with `Accept: application/json`.
 /// If the answer is incomplete or has an unknown status (`PDNG` without `AM05`), send the same file
-/// again. `PDNG` with `AM05` is a conflict, which is final: do not pay again. Give a file without
-/// dates the same `created_at` in every attempt: otherwise an attempt after the id window pays again.
+/// again. `PDNG` with `AM05` is a conflict, which is final: do not pay again.
 #[utoipa::path(post, path = "/v1/files", params(FileOptions),
     request_body(content(
         (String = "text/csv", example = "id,payee,amount,currency,reference\nINV-1002,bank-2,12.50,EUR,Invoice 1002\n"),

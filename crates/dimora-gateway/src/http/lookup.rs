@@ -38,7 +38,7 @@ pub struct LookupResponse {
 #[utoipa::path(get, path = "/v1/transfers/{id}",
     params(("id" = String, Path, description = "The id that was sent, or its UUID", example = "INV-1001"), LookupOptions),
     responses(
-        (status = 200, description = "`settled`, `pending` or `rejected`", body = LookupResponse),
+        (status = 200, description = "`settled`, `pending` or `rejected`; or `conflict`, for an id that got `similar_id` or is an undated one from before the id window", body = LookupResponse),
         (status = 404, description = "`unknown`: not in the id window now; one in flight may still settle", body = LookupResponse),
     )
 )]
@@ -59,7 +59,7 @@ pub async fn get_transfer(
         .await?;
     let (status_code, status, height) = match answer.value {
         // The record of a submission that was not executed only retains its id.
-        Some(record) if record.status.as_outcome().is_none() => {
+        Some(record) if matches!(record.status, TransferStatus::Unknown(_)) => {
             (StatusCode::NOT_FOUND, record.status, 0)
         }
         Some(record) => (StatusCode::OK, record.status, record.height),

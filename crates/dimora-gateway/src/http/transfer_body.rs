@@ -3,22 +3,19 @@
 use std::collections::HashMap;
 
 use dimora_client::read_wall_clock;
-use dimora_types::{Amount, BankId, Currency, Transfer, TransferId};
+use dimora_types::{Amount, BankId, Currency, RepeatChecks, Transfer, TransferId};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::parse_optional_time;
-use crate::import::{
-    IdForm, choose_creation_time, derive_text_id, normalize_reference, parse_text_id,
-};
+use crate::import::{WrittenId, derive_text_id, normalize_reference};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TransferBody {
     /// The payer's key for this payment: a UUID, or any other text, which maps to one. Sending the
-    /// same id again returns the first outcome and pays nothing: within the id window, or ever if
-    /// `created_at` or the id dates it.
+    /// same id again pays nothing, unless `created_at` dates it anew after the id window.
     #[schema(min_length = 1, example = "INV-1001")]
     id: String,
     /// The payee's name, BIC or clearing member id.
@@ -33,8 +30,8 @@ pub struct TransferBody {
     #[serde(default)]
     #[schema(max_length = 140, required = false, example = "Invoice 1001")]
     reference: String,
-    /// When the payment was first attempted (RFC 3339). With it, or with a version 7 UUID as the
-    /// id, a retry after the id window is `unknown` instead of a second payment.
+    /// When the payment was first attempted (RFC 3339). Without it or a version 7 UUID as the id,
+    /// the ledger keeps the id for good.
     created_at: Option<String>,
     /// The ledger time from which the transfer no longer settles (RFC 3339).
     expires_at: Option<String>,
@@ -63,25 +60,24 @@ impl TransferBody {
         let amount = Amount::parse_positive(&self.amount, self.currency);
         let created_at = parse_optional_time("created_at", self.created_at.as_deref())?;
         let reference = normalize_reference(&self.reference);
-        let id = parse_text_id(&self.id).map_err(|cause| ApiError::from_field("id", cause))?;
-        Ok(Transfer {
-            id,
+        let id: WrittenId = self
+            .id
+            .parse()
+            .map_err(|cause| ApiError::from_field("id", cause))?;
+        let transfer = Transfer {
+            id: id.id,
             amount: amount.map_err(|cause| ApiError::from_field("amount", cause))?,
             currency: self.currency,
-            created_at: choose_creation_time(
-                id,
-                IdForm::from_text(&self.id),
-                created_at,
-                read_wall_clock(),
-            ),
+            created_at: read_wall_clock(),
             expires_at: parse_optional_time("expires_at", self.expires_at.as_deref())?,
             reference: reference.map_err(|cause| ApiError::from_field("reference", cause))?,
             is_two_phase: self.is_two_phase,
             is_linked: self.is_linked,
             payee: *(payees.get(self.payee.as_str()))
                 .ok_or_else(|| ApiError::from_unknown_bank("payee", &self.payee))?,
-            repeat_checks: Default::default(),
-        })
+            repeat_checks: RepeatChecks::NONE,
+        };
+        Ok(id.complete_transfer(transfer, created_at))
     }
 }
 

@@ -14,6 +14,7 @@ use super::extract::{JsonBody, Query};
 use super::response::{ReceiptOption, TransferResponse, build_timed_response, get_failure_status};
 use super::state::SharedGateway;
 use super::transfer_body::TransferBody;
+use crate::guards::GuardClashes;
 use crate::redating::AmendableTransfer;
 use crate::report::{Status, StatusCounts, TransferReport, send_and_report};
 
@@ -40,12 +41,12 @@ pub struct BulkResponse {
 /// Pay one transfer
 ///
 /// Waits for the verified outcome. After `unknown`, a timeout or a lost connection, send the same
-/// body again: the transfer executes at most once within the id window.
+/// body again: the transfer executes at most once.
 #[utoipa::path(post, path = "/v1/transfers", params(ReceiptOption), request_body = TransferBody, responses(
     (status = 200, description = "`settled`", body = TransferResponse),
     (status = 202, description = "`pending`: reserved until the payee decides", body = TransferResponse),
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
-    (status = 409, description = "`conflict`: the id was used with other details; or `unknown`: it is dated outside the id window. Do not pay again", body = TransferResponse),
+    (status = 409, description = "`conflict`: this id or a similar one was used before; or `unknown`: it is dated outside the id window, or needs a date. Do not pay again", body = TransferResponse),
     (status = 422, description = "`rejected`: final, and no money has moved", body = TransferResponse),
     (status = 500, description = "`unknown`: the signer failed; remove the cause, then send it again", body = TransferResponse),
     (status = 504, description = "`unknown`: no receipt yet, so send it again", body = TransferResponse),
@@ -107,6 +108,11 @@ pub async fn send_bulk_transfers(
         let transfer = item.build_transfer(&payees, index + 1 == count);
         transfers
             .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
+    }
+    let guards = transfers.iter().map(|it| Ok(it.repeat_checks.guards));
+    let clashes = GuardClashes::find(guards)?;
+    for transfer in &mut transfers {
+        clashes.resolve_guards(&mut transfer.repeat_checks.guards);
     }
     let fitting_count = count_fitting_transfers(&transfers);
     if fitting_count < count {

@@ -12,9 +12,10 @@ use tempfile::SpooledTempFile;
 
 use super::agent_check::{AgentCheck, AliasKind, Party};
 use super::error::{ImportError, Problem};
-use super::payment_file::{FileFormat, MAX_MEMORY_SPOOL_BYTES, read_spool};
+use super::payment_file::FileFormat;
 use super::submission::SubmissionError;
 use crate::banks::BankResolver;
+use crate::spool::{MAX_MEMORY_SPOOL_BYTES, read_spool};
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 32;
 /// Further checks of free text move to the spool.

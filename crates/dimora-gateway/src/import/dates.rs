@@ -2,6 +2,7 @@
 //!
 //! The ledger remembers an id for one id window after its creation time, and executes no transfer
 //! that is older. So a creation time that is the same in every attempt makes each repeat safe.
+//! A transfer without one is flagged as undated, and the ledger never forgets its id.
 
 use std::time::Duration;
 
@@ -102,18 +103,17 @@ pub fn generate_dated_id(now: Timestamp) -> TransferId {
 }
 
 /// Returns the `created_at` of a transfer: the earlier of `stated_time` and the time in a version 7
-/// `id`, or `now` if there is neither. An id's time from before version 7 existed is that of no
+/// `id`, or `None` if it is undated. An id's time from before version 7 existed is that of no
 /// attempt, so it only keeps an undated transfer from being paid.
-pub fn choose_creation_time(
+pub fn find_creation_time(
     id: TransferId,
     id_form: IdForm,
     stated_time: Option<Timestamp>,
     now: Timestamp,
-) -> Timestamp {
+) -> Option<Timestamp> {
     let id_time = get_id_time(id, id_form, now)
         .filter(|time| *time >= MIN_GENERATION_TIME || stated_time.is_none());
-    let times = stated_time.into_iter().chain(id_time);
-    times.min().unwrap_or(now)
+    stated_time.into_iter().chain(id_time).min()
 }
 
 pub(super) fn get_id_time(id: TransferId, id_form: IdForm, now: Timestamp) -> Option<Timestamp> {

@@ -1,4 +1,7 @@
-//! Finds a CSV file that was paid under other spellings of its ids, which no row can show.
+//! Finds a CSV file that was paid under other spellings of its ids before rule version 4.
+//!
+//! Those payments have no [guards](crate::guards). So this runs only while the id window can hold
+//! one of them, and can be deleted once no ledger is upgraded from an earlier version any more.
 //!
 //! A spreadsheet drops the leading or trailing zeros of a whole column, or reformats it as dates, and
 //! an encoding applies to a whole file. The ledger is asked for each other spelling of the ids. Each
@@ -9,7 +12,9 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, read_wall_clock};
-use dimora_types::{BankId, Label, TransferId, TransferKey, TransferRecord, TransferStatus};
+use dimora_types::{
+    BankId, Label, Outcome, Query, TransferId, TransferKey, TransferRecord, TransferStatus,
+};
 use encoding_rs::Encoding;
 use futures::StreamExt as _;
 use futures::stream::FuturesOrdered;
@@ -286,8 +291,11 @@ fn list_variants(text: &str, encoding: Option<&'static Encoding>) -> BTreeSet<St
         let digits = text.trim_start_matches('0');
         variants.extend((1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}")));
     } else if count_decimals(text).is_some() {
+        // A number format can also have added zeros.
+        let shortest = text.trim_end_matches('0');
+        let numbers = [text, shortest].map(|it| [it.replace(',', "."), it.replace('.', ",")]);
         for prefix in (0..=MAX_LEADING_ZERO_COUNT).map(|count| "0".repeat(count)) {
-            for number in [text.replace(',', "."), text.replace('.', ",")] {
+            for number in numbers.iter().flatten() {
                 let suffixes = (0..=MAX_TRAILING_ZERO_COUNT).map(|count| "0".repeat(count));
                 variants.extend(suffixes.map(|suffix| format!("{prefix}{number}{suffix}")));
             }
@@ -319,6 +327,9 @@ pub(super) async fn find_paid_variant(
         let payee = payees[&sample.row.payee];
         checks.extend((sample.variants.iter()).map(|it| check_variant(client, sample, payee, it)));
     }
+    if checks.is_empty() || !has_unguarded_ids(client).await? {
+        return Ok(None);
+    }
     let mut checks = checks.into_iter();
     let (mut pending_checks, mut window) = (FuturesOrdered::new(), ReadWindow::new());
     loop {
@@ -333,6 +344,14 @@ pub(super) async fn find_paid_variant(
             None => return Ok(None),
         }
     }
+}
+
+async fn has_unguarded_ids(client: &Client) -> Result<bool, ClientError> {
+    let answer = client.read(Query::HasUnguardedIds, |outcome| match outcome {
+        Outcome::HasUnguardedIds(has_ids) => Some(*has_ids),
+        _ => None,
+    });
+    Ok(answer.await?.value)
 }
 
 /// The number of concurrent reads. It follows their latency, because the uplink's rate is unknown

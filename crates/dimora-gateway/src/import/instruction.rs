@@ -9,6 +9,7 @@ use uuid::{Uuid, uuid};
 
 use super::dates::{IdForm, TimeRange};
 use super::error::Problem;
+use super::unset_id::is_unset;
 
 const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
 const MESSAGE_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a1");
@@ -42,6 +43,9 @@ pub struct OriginalIds {
     pub end_to_end_id: String,
     pub transaction_id: String,
     pub has_uetr: bool,
+    /// Without a UETR, what tells a transaction from another one with the same identifiers and
+    /// amount: the message type, the day and the customers, and without identifiers the reference.
+    pub content: String,
 }
 
 /// Returns `text` itself if it is a UUID, and otherwise the version 5 UUID of its NFC form.
@@ -82,10 +86,7 @@ impl OriginalIds {
         } else {
             0
         };
-        let message_type = self
-            .message_name
-            .get(.."pacs.008".len())
-            .unwrap_or_default();
+        let message_type = self.get_message_type();
         let Self {
             message_id,
             instruction_id,
@@ -97,6 +98,21 @@ impl OriginalIds {
             "{message_type}\0{message_id}\0{instruction_id}\0{end_to_end_id}\0{transaction_id}\0{number}"
         );
         Uuid::new_v5(&MESSAGE_ID_NAMESPACE, name.as_bytes()).into()
+    }
+
+    /// Returns `pacs.008` or `pacs.009`.
+    pub(super) fn get_message_type(&self) -> &str {
+        (self.message_name.get(.."pacs.008".len())).unwrap_or_default()
+    }
+
+    /// Returns `InstrId`, `EndToEndId` and `TxId`. One that has no value is empty.
+    pub(super) fn list_identifiers(&self) -> [&str; 3] {
+        [
+            &self.instruction_id,
+            &self.end_to_end_id,
+            &self.transaction_id,
+        ]
+        .map(|text| if is_unset(text) { "" } else { text.as_str() })
     }
 
     /// Returns true if the transfer's id depends on the file's encoding.

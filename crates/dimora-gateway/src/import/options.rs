@@ -59,13 +59,19 @@ pub struct ImportOptions {
     pub allow_old_file: bool,
 }
 
+/// How a file is decoded.
+pub(super) struct Decoding {
+    pub encoding: Encoding,
+    /// The name of a stated encoding that a UTF-8 byte order mark has overridden.
+    pub overridden_name: Option<&'static str>,
+}
+
 impl ImportOptions {
-    /// Transcodes `input` to UTF-8. A byte order mark overrides `encoding`. Also returns the
-    /// name of an encoding that a UTF-8 mark has overridden.
+    /// Transcodes `input` to UTF-8. A byte order mark overrides `encoding`.
     pub(super) fn decode_input<R: Read>(
         &self,
         mut input: R,
-    ) -> Result<(impl Read + use<R>, Option<&'static str>), ImportError> {
+    ) -> Result<(impl Read + use<R>, Decoding), ImportError> {
         let mut prefix = Vec::new();
         (input.by_ref().take(PREFIX_BYTES)).read_to_end(&mut prefix)?;
         let encoding = (self.choose_encoding(&prefix)).map_err(|it| it.at(Location::File))?;
@@ -77,7 +83,14 @@ impl ImportOptions {
             .utf8_passthru(true)
             .strip_bom(true)
             .build(io::Cursor::new(prefix).chain(input));
-        Ok((reader, overridden.map(|it| it.name())))
+        let overridden_name = overridden.map(|it| it.name());
+        Ok((
+            reader,
+            Decoding {
+                encoding,
+                overridden_name,
+            },
+        ))
     }
 
     fn find_stated_encoding(&self, prefix: &[u8]) -> Result<Encoding, Problem> {

@@ -5,11 +5,12 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, BufReader, BufWriter, Read, Seek};
+use std::io::{self, BufReader, BufWriter, Read};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use dimora_client::read_wall_clock;
 use dimora_types::{MAX_BANK_COUNT, TransferId};
+use encoding_rs::{Encoding, UTF_8};
 use tempfile::SpooledTempFile;
 
 use super::agents::Agents;
@@ -20,6 +21,7 @@ use super::id_variants::{Sample, SampleRows};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::pacs::read_pacs;
+use crate::spool::{KEYS_PER_PASS, MAX_MEMORY_SPOOL_BYTES, read_spool};
 
 pub const MAX_FILE_TRANSFER_COUNT: u64 = 10_000_000;
 /// Limits the distinct pairs of a bank identifier and the party that it must agree with.
@@ -27,10 +29,6 @@ const MAX_AGENT_CHECK_COUNT: u64 = 400_000;
 const MAX_FILE_BYTES: u64 = 16 << 30;
 /// The format and the CSV header are found within this many bytes.
 const PREFIX_BYTES: u64 = 32 * 1024;
-/// A larger spool moves to an unnamed temporary file.
-pub(super) const MAX_MEMORY_SPOOL_BYTES: usize = 1 << 20;
-/// The expected number of ids in memory during one pass of the duplicate check.
-const IDS_PER_PASS: u64 = 400_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileFormat {
@@ -70,13 +68,14 @@ pub struct PaymentFile {
     ignored_columns: Vec<String>,
     pub(super) agents: Agents,
     pub(super) options: ImportOptions,
+    pub(super) encoding: &'static Encoding,
     spool: SpooledTempFile,
 }
 
 impl PaymentFile {
     /// Reads and checks CSV, pacs.008 or pacs.009. The content determines the format.
     pub fn read(input: impl Read, options: &ImportOptions) -> Result<Self, ImportError> {
-        let (input, overridden_encoding) = options.decode_input(input)?;
+        let (input, decoding) = options.decode_input(input)?;
         let mut input = input.take(MAX_FILE_BYTES);
         let mut prefix = Vec::new();
         input.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix)?;
@@ -94,8 +93,9 @@ impl PaymentFile {
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
         let accept = |instruction: Instruction, checks| {
             // Earlier releases derived such an id in the overridden encoding.
-            if let Some(name) =
-                overridden_encoding.filter(|_| instruction.original.has_non_ascii_id())
+            if let Some(name) = decoding
+                .overridden_name
+                .filter(|_| instruction.original.has_non_ascii_id())
             {
                 return Err(
                     Problem::UnexpectedUtf8(name).at(format.get_location(instruction.position))
@@ -157,6 +157,7 @@ impl PaymentFile {
             ignored_columns,
             agents,
             options: options.clone(),
+            encoding: decoding.encoding.0.unwrap_or(UTF_8),
             spool,
         };
         file.check_unique_ids(id_spool)?;
@@ -196,10 +197,17 @@ impl PaymentFile {
         read_spool(self.spool, self.transfer_count)
     }
 
+    /// Like [`Self::into_instructions`], for a pass that another one follows.
+    pub(super) fn read_instructions(
+        &mut self,
+    ) -> io::Result<impl Iterator<Item = io::Result<Instruction>>> {
+        read_spool(&mut self.spool, self.transfer_count)
+    }
+
     /// Each pass over `id_spool`, which has each id and position, checks one hash partition of the
     /// ids. That bounds memory.
     fn check_unique_ids(&self, mut id_spool: SpooledTempFile) -> Result<(), ImportError> {
-        let pass_count = self.transfer_count.div_ceil(IDS_PER_PASS);
+        let pass_count = self.transfer_count.div_ceil(KEYS_PER_PASS);
         let (format, hasher) = (self.format, RandomState::new());
         let mut positions = HashMap::new();
         for pass in 0..pass_count {
@@ -218,15 +226,6 @@ impl PaymentFile {
         }
         Ok(())
     }
-}
-
-pub(super) fn read_spool<T: BorshDeserialize>(
-    mut spool: impl Read + Seek,
-    count: u64,
-) -> io::Result<impl Iterator<Item = io::Result<T>>> {
-    spool.rewind()?;
-    let mut reader = BufReader::new(spool);
-    Ok((0..count).map(move |_| T::deserialize_reader(&mut reader)))
 }
 
 fn check_limit(items: &'static str, count: u64, max_count: u64) -> Result<(), ImportError> {

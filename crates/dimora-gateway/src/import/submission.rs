@@ -3,33 +3,29 @@
 //! It keeps no state between runs: the ids are a function of the file, so the ledger answers a
 //! second run with the outcomes of the first and executes only what is new.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, read_wall_clock};
-use dimora_types::{BankId, Label, Timestamp, Transfer, TransferId, TransferResult};
-use tokio::task::JoinHandle;
+use dimora_types::{Label, Timestamp, TransferId, measure_encoded_len};
+use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::customers::{build_customer_record, compare_customers};
-use super::dates::{choose_creation_time, get_id_time};
 use super::error::{ImportError, Problem};
 use super::id_variants::find_paid_variant;
 use super::instruction::Instruction;
-use super::options::ImportOptions;
 use super::payee_variants::find_ambiguous_payee;
 use super::payment_file::{FileFormat, PaymentFile};
+use super::transfer_builder::TransferBuilder;
 use crate::account::read_suspension;
 use crate::banks::BankResolver;
-use crate::redating::{AmendableTransfer, MAX_RETAINED_LEAD, send_transfers_with_redating};
-use crate::report::{StatusCounts, TransferReport};
+use crate::redating::{AmendableTransfer, MAX_RETAINED_LEAD};
+use crate::report::{StatusCounts, TransferReport, send_and_report};
 
-/// This many fit in a request, even with the longest references and their customer records.
+/// This many fit in a request, even with the longest references and all repeat checks.
 const REQUEST_TRANSFER_COUNT: usize = 1000;
 const MAX_PENDING_REQUEST_COUNT: usize = 8;
-/// About the size of a transfer without its reference.
-const TRANSFER_BYTES: usize = 48;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SubmissionError {
@@ -51,10 +47,7 @@ struct PendingRequest {
 pub struct Submission {
     client: Client,
     instructions: Box<dyn Iterator<Item = io::Result<Instruction>> + Send>,
-    payees: HashMap<Label, BankId>,
-    options: ImportOptions,
-    default_time: Timestamp,
-    id_window: Duration,
+    builder: TransferBuilder,
     pending_requests: VecDeque<PendingRequest>,
     /// Another request is sent while `pending_requests` have no more bytes than this.
     window_bytes: usize,
@@ -91,14 +84,21 @@ impl Submission {
             return Err(Problem::CoarseDate.at(format.get_location(position)).into());
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
+        let task = spawn_blocking(move || {
+            let builder = TransferBuilder::new(&mut file, payees, default_time, id_window)?;
+            io::Result::Ok((file, builder))
+        });
+        let (file, builder) =
+            (task.await.map_err(io::Error::from).flatten()).map_err(ImportError::from)?;
         let (client, positions) = (banks.client(), file.agents.payee_positions());
         let find_problem = async {
             if format == FileFormat::Csv
-                && let Some(problem) = find_ambiguous_payee(client, positions, &payees).await?
+                && let Some(problem) =
+                    find_ambiguous_payee(client, positions, &builder.payees).await?
             {
                 return Ok(Some(problem));
             }
-            find_paid_variant(client, &file.samples, &payees).await
+            find_paid_variant(client, &file.samples, &builder.payees).await
         };
         let stop_cause = tokio::select! {
             biased;
@@ -113,11 +113,8 @@ impl Submission {
         };
         let mut submission = Self {
             client: banks.client().clone(),
-            options: file.options.clone(),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
-            payees,
-            default_time,
-            id_window,
+            builder,
             pending_requests: VecDeque::new(),
             window_bytes: 0,
             stop_message: None,
@@ -180,72 +177,16 @@ impl Submission {
         Ok((!instructions.is_empty()).then_some(instructions))
     }
 
-    /// It depends on no clock, so that a repeat after the id window pays nothing.
-    fn get_creation_time(&self, instruction: &Instruction) -> Timestamp {
-        if self.options.allow_old_file {
-            return self.options.created_at.unwrap_or(self.default_time);
-        }
-        let file_time = (instruction.dates).map(|it| it.choose_time(self.id_window));
-        let stated_time = file_time.into_iter().chain(self.options.created_at).min();
-        choose_creation_time(
-            instruction.id,
-            instruction.id_form,
-            stated_time,
-            self.default_time,
-        )
-    }
-
     fn send_request(&mut self, instructions: Vec<Instruction>) {
-        let build_transfer = |item: &Instruction| Transfer {
-            reference: item.reference.clone(),
-            ..Transfer::new(
-                item.id,
-                self.payees[&item.payee],
-                item.amount,
-                item.currency,
-                self.get_creation_time(item),
-            )
-        };
-        let mut transfers: Vec<_> = instructions.iter().map(build_transfer).collect();
-        // A record follows its transfer, so that the record limit never admits the record alone.
-        let digests: Vec<_> = instructions.iter().map(|it| it.customer_digest).collect();
-        let records = (transfers.iter().zip(&digests))
-            .filter_map(|(transfer, digest)| Some(build_customer_record(transfer, (*digest)?)));
-        transfers.extend(records.collect::<Vec<_>>());
-        // A date of the file has begun, whereas an option or an id can be in the future.
-        let is_stated = |(transfer, item): &(&Transfer, &Instruction)| {
-            let id_time = get_id_time(item.id, item.id_form, transfer.created_at);
-            [self.options.created_at, id_time].contains(&Some(transfer.created_at))
-        };
-        let stated_times: HashSet<_> = (transfers.iter().zip(&instructions).filter(is_stated))
-            .map(|(transfer, _)| transfer.created_at)
-            .collect();
-        let ids: Vec<_> = instructions.iter().map(|item| item.id).collect();
-        let sizes = (transfers.iter()).map(|it| TRANSFER_BYTES + it.reference.as_str().len());
-        let byte_count = sizes.sum();
-        let client = self.client.clone();
-        let aliases: Vec<_> = instructions.iter().map(|it| it.payee.clone()).collect();
-        let send = async move {
-            // Past the record limit, a time in the future would block the bank until then.
-            let now = read_wall_clock();
-            if transfers.iter().any(|it| it.created_at > now)
-                && let Some(report) = check_suspension(&client).await
-            {
-                let reports = ids.into_iter().map(|id| TransferReport {
-                    id,
-                    ..report.clone()
-                });
-                return reports.collect();
-            }
-            let items =
-                (transfers.into_iter().zip(aliases.iter().cycle())).map(|(transfer, alias)| {
-                    let mut item = AmendableTransfer::new(transfer, alias.as_str());
-                    item.is_due = !stated_times.contains(&item.transfer.created_at);
-                    item
-                });
-            let results = (send_transfers_with_redating(&client, items.collect()).await).results;
-            build_reports(&ids, &digests, &results)
-        };
+        let items = instructions
+            .iter()
+            .map(|it| self.builder.build_transfer(it));
+        let items: Vec<_> = items.collect();
+        let byte_count = items
+            .iter()
+            .map(|it| measure_encoded_len(&it.transfer))
+            .sum();
+        let send = send_unless_suspended(self.client.clone(), items);
         let unanswered_requests =
             (self.pending_requests.iter()).filter(|it| !it.task.is_finished());
         let concurrent_bytes = count_bytes(unanswered_requests) + byte_count;
@@ -271,6 +212,24 @@ fn compute_window_bytes(concurrent_bytes: usize, latency: Duration, timeout: Dur
     (concurrent_bytes as f64 * (timeout / 3).div_duration_f64(latency).min(2.0)) as usize
 }
 
+async fn send_unless_suspended(
+    client: Client,
+    items: Vec<AmendableTransfer>,
+) -> Vec<TransferReport> {
+    // Past the record limit, a time in the future would block the bank until then.
+    let now = read_wall_clock();
+    if items.iter().any(|item| item.transfer.created_at > now)
+        && let Some(report) = check_suspension(&client).await
+    {
+        let copy_report = |item: &AmendableTransfer| TransferReport {
+            id: item.transfer.id,
+            ..report.clone()
+        };
+        return items.iter().map(copy_report).collect();
+    }
+    send_and_report(&client, items).await.0
+}
+
 /// Returns the report for transfers that are not sent, unless the bank is known not to be suspended.
 async fn check_suspension(client: &Client) -> Option<TransferReport> {
     match read_suspension(client).await {
@@ -280,26 +239,6 @@ async fn check_suspension(client: &Client) -> Option<TransferReport> {
         }),
         Err(error) => Some(TransferReport::from_error(TransferId::default(), &error)),
     }
-}
-
-/// `results` has those of the transfers `ids`, and then one for each customer digest.
-fn build_reports(
-    ids: &[TransferId],
-    digests: &[Option<u32>],
-    results: &[Result<TransferResult, Arc<ClientError>>],
-) -> Vec<TransferReport> {
-    let mut record_results = results[ids.len()..].iter();
-    let mut reports = Vec::with_capacity(ids.len());
-    for ((id, digest), result) in ids.iter().zip(digests).zip(results) {
-        reports.push(match (result, digest.and_then(|_| record_results.next())) {
-            (Ok(result), Some(Ok(record_result))) => {
-                TransferReport::from_result(*id, &compare_customers(*result, record_result))
-            }
-            // Beside a result, a record fails only if it had no outcome, and so no other customers.
-            _ => TransferReport::from_call_result(*id, result),
-        });
-    }
-    reports
 }
 
 #[cfg(test)]

@@ -74,7 +74,7 @@ fn check_characters(text: &str) -> Result<(), Problem> {
     Err(Problem::AlteredText { text, cause })
 }
 
-fn is_digits(text: &str) -> bool {
+pub(crate) fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 

@@ -1,8 +1,10 @@
 //! Every report of a conflict has the first outcome, and none invites a second payment.
 
 use dimora_gateway::export::{ReportBuilder, ReportFormat};
-use dimora_gateway::report::TransferReport;
-use dimora_types::{FirstStatus, RejectReason, Timestamp, TransferResult, TransferStatus};
+use dimora_gateway::report::{TransferReport, describe_status};
+use dimora_types::{
+    ConflictReason, FirstStatus, RejectReason, Timestamp, TransferResult, TransferStatus,
+};
 
 use crate::support::*;
 
@@ -76,6 +78,25 @@ fn conflict_with_a_rejected_transfer_names_its_reason() {
     assert!(build_report(ReportFormat::Pacs002, first_status).contains("<TxSts>RJCT<"));
     let report = build_report(ReportFormat::Json, first_status);
     assert!(report.contains("\"first_reason\":\"insufficient_funds\""));
+}
+
+#[test]
+fn description_of_each_conflict_names_its_cause_and_fits_pacs_002() {
+    let rejected = FirstStatus::Rejected(RejectReason::InsufficientFunds);
+    for (reason, cause) in [
+        (ConflictReason::SimilarId, "a similar id"),
+        (ConflictReason::IdReused, "before the id window"),
+        (ConflictReason::CustomersUnknown, "unrecorded customers"),
+    ] {
+        for first_status in [FirstStatus::Settled, FirstStatus::Pending, rejected] {
+            let status = TransferStatus::CheckConflict(reason, first_status);
+            let (iso_code, text) = describe_status(status).unwrap();
+            assert!(
+                iso_code == "AM05" && text.contains(cause) && text.len() <= 105,
+                "{text}"
+            );
+        }
+    }
 }
 
 #[test]

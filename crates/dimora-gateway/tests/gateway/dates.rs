@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_gateway::import::{IdForm, TimeRange, choose_creation_time, generate_dated_id};
+use dimora_gateway::import::{IdForm, TimeRange, find_creation_time, generate_dated_id};
 use dimora_gateway::time::parse_time;
 use dimora_types::{Timestamp, TransferId};
 
@@ -76,19 +76,18 @@ fn version_7_id_dates_its_transfer() {
     let [early, late, now] = [1, 2, 3].map(|day| Timestamp(1_800_000_000_000 + day * 86_400_000));
     let id = generate_dated_id(late);
     for form in [IdForm::Hyphenated, IdForm::Compact] {
-        assert_eq!(choose_creation_time(id, form, None, now), late);
-        assert_eq!(choose_creation_time(id, form, Some(now), now), late);
-        assert_eq!(choose_creation_time(id, form, Some(early), now), early);
+        assert_eq!(find_creation_time(id, form, None, now), Some(late));
+        assert_eq!(find_creation_time(id, form, Some(now), now), Some(late));
+        assert_eq!(find_creation_time(id, form, Some(early), now), Some(early));
         for undated_id in [
             TransferId::generate(),
             generate_dated_id(Timestamp(1 << 47)),
         ] {
-            assert_eq!(choose_creation_time(undated_id, form, None, now), now);
+            assert_eq!(find_creation_time(undated_id, form, None, now), None);
         }
     }
 }
 
-/// An id that is undated at first is paid, and is paid again after the id window.
 #[test]
 fn version_7_id_dates_its_transfer_unless_it_is_probably_a_hash() {
     let now = parse_time("2027-01-09").unwrap();
@@ -103,15 +102,15 @@ fn version_7_id_dates_its_transfer_unless_it_is_probably_a_hash() {
         let text = generate_dated_id(time).to_string();
         for (text, is_dated) in [(text.replace('-', ""), is_compact_id_dated), (text, true)] {
             let row = &import_file(format!("id,payee,amount,currency\n{text},b,1.00,EUR\n"))[0];
-            let actual = choose_creation_time(row.id, row.id_form, None, now);
-            assert_eq!(actual, if is_dated { time } else { now }, "{text}");
+            let actual = find_creation_time(row.id, row.id_form, None, now);
+            assert_eq!(actual, is_dated.then_some(time), "{text}");
         }
     }
     // A stated date protects a repeat too, and lets a hyphenated hash pay.
     let hash = generate_dated_id(parse_time("1987-09-01").unwrap());
     assert_eq!(
-        choose_creation_time(hash, IdForm::Hyphenated, Some(now), now),
-        now
+        find_creation_time(hash, IdForm::Hyphenated, Some(now), now),
+        Some(now)
     );
 }
 
@@ -137,7 +136,7 @@ fn hash_with_the_bits_of_a_recent_version_7_id_dates_nothing() {
     let now = parse_time("2028-01-01").unwrap();
     let hash = "01a3185c50007f10b45c6e0d9a3f8b21".parse().unwrap();
     assert!(
-        choose_creation_time(hash, IdForm::Compact, Some(now), now) == now,
+        find_creation_time(hash, IdForm::Compact, Some(now), now) == Some(now),
         "a hash dated its transfer"
     );
 }

@@ -7,6 +7,7 @@ mod csv_table;
 mod dates;
 mod encodings;
 mod export;
+mod guards;
 mod openapi;
 mod pacs_elements;
 mod pacs_import;

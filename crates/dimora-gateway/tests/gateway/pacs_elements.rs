@@ -68,7 +68,10 @@ fn harmless_elements_change_nothing() {
     // The creditor's account is part of the customer digest, which has its own test.
     let import_without_digest = |input| {
         let mut instructions = import_file(input);
-        (instructions.iter_mut()).for_each(|instruction| instruction.customer_digest = None);
+        for instruction in &mut instructions {
+            instruction.customer_digest = None;
+            instruction.original.content.clear();
+        }
         instructions
     };
     assert_eq!(

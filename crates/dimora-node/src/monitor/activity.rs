@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use dimora_types::{Outcome, RejectReason, Timestamp, TransferRates, TransferStatus};
+use dimora_types::{Outcome, Timestamp, TransferRates, TransferStatus};
 
 const RATE_WINDOW_S: u64 = 2;
 const RATE_WINDOW: Duration = Duration::from_secs(RATE_WINDOW_S);
@@ -52,8 +52,6 @@ impl TransferCounts {
             };
             for result in results {
                 match result.status {
-                    // An import's customer record is no payment.
-                    TransferStatus::Rejected(RejectReason::ZeroAmount) => {}
                     _ if result.is_duplicate => counts.repeated += 1,
                     TransferStatus::Settled => counts.settled += 1,
                     TransferStatus::Pending => counts.reserved += 1,

@@ -133,7 +133,7 @@ impl Call {
         } = get_result(&verified.value);
         (report.status, report.reason) = (status.as_str(), status.reason());
         (report.height, report.is_duplicate) = (Some(height), is_duplicate);
-        let description = describe_status(status).map(|(_, message)| message.to_owned());
+        let description = describe_status(status).map(|(_, message)| message);
         report.message = report.message.or(description);
         report.first_status = status.first_status().map(TransferStatus::as_str);
         report.first_reason = status.first_status().and_then(TransferStatus::reason);

@@ -17,7 +17,7 @@ use dimora_types::{Currency, Timestamp, convert_to_ms};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::dry_run::print_instructions;
-use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, RetryAdvice};
+use super::import_report::{OLD_TRANSFER_ADVICE, Reporter, print_retry_advice};
 use crate::duration::format_duration;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
@@ -51,10 +51,10 @@ pub struct Command {
     /// A CSV column or an element of an XML envelope that cannot change a payment; may be repeated
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
-    /// When the file was first sent, so that a repeat after the id window pays nothing
+    /// When the file was first sent. Without it, the ledger keeps undated ids for good
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<Timestamp>,
-    /// Pay transfers that are dated before the id window. Any that was paid then is paid again
+    /// Pay transfers that are dated before the id window. Any that was paid under that date is paid again
     #[arg(long)]
     allow_old_file: bool,
     #[command(flatten)]
@@ -100,12 +100,6 @@ impl Command {
         let file = self.check_file(input).with_context(context)?;
         let modified_at =
             (self.get_modification_time(&metadata, &file, id_window)).with_context(context)?;
-        let needs_date = self.created_at.is_none()
-            && (self.allow_old_file || (modified_at.is_none() && file.has_undated_transfer()));
-        let retry_advice = RetryAdvice {
-            id_window,
-            missing_date: needs_date.then_some(started_at),
-        };
         let report_file = self.report.as_deref().map(|path| {
             OutputFile::create_private_successor(path, |text| {
                 is_status_report(text, file.first_id())
@@ -134,7 +128,6 @@ impl Command {
         if !ignored_columns.is_empty() {
             print_diagnostic(format_args!("Ignored columns: {ignored_columns:?}"));
         }
-        retry_advice.print_missing_date();
         let progress = start_progress(
             transfer_count,
             "Paying {wide_bar} {human_pos}/{human_len}, {eta} left",
@@ -145,9 +138,7 @@ impl Command {
                 reporter.add_results(&results, &progress).await?;
             }
             progress.finish_and_clear();
-            reporter
-                .finish_report(submission.counts(), retry_advice)
-                .await
+            reporter.finish_report(submission.counts(), id_window).await
         };
         let result = tokio::select! {
             biased;
@@ -162,14 +153,14 @@ impl Command {
             print_diagnostic(format_args!(
                 "error: {error:#} after {answered_count} of {transfer_count} transfers"
             ));
-            retry_advice.print();
+            print_retry_advice(id_window);
             ExitStatus::Unknown
         });
         Ok(status)
     }
 
-    /// Returns the time of the file's last modification. It dates a transfer that has no date, so
-    /// that the same file is not paid again after the id window.
+    /// Returns the time of the file's last modification. It is the creation time of an undated
+    /// transfer, because the ledger forgets the id of one that was paid before rule version 4.
     fn get_modification_time(
         &self,
         metadata: &Metadata,

@@ -1,5 +1,6 @@
 //! Writes the results of an import to the report file, standard output and standard error.
 
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal as _};
 use std::time::Duration;
 
@@ -7,15 +8,16 @@ use anyhow::Result;
 use dimora_client::ClientErrorKind;
 use dimora_gateway::export::{ReportBuilder, ReportFormat};
 use dimora_gateway::import::{FileFormat, Instruction};
-use dimora_gateway::report::{StatusCounts, TransferReport};
-use dimora_types::{Timestamp, UnknownReason};
+use dimora_gateway::report::{Status, StatusCounts, TransferReport};
+use dimora_types::UnknownReason;
 use indicatif::ProgressBar;
 use tokio::sync::oneshot;
 
+use super::advice::print_advice;
 use crate::duration::format_duration;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
-use crate::output::{Output, format_time, print_diagnostic, print_line, print_text};
+use crate::output::{Output, print_diagnostic, print_line, print_text};
 
 /// Further transfers that have not settled appear only in the reports.
 const MAX_DIAGNOSTIC_COUNT: usize = 10;
@@ -31,7 +33,9 @@ pub struct Reporter {
     /// The unknown outcomes that no retry resolves, because they are dated before the id window.
     old_transfer_count: u64,
     is_refused: bool,
-    has_record_limit: bool,
+    reasons: BTreeSet<&'static str>,
+    /// The unknown outcomes that the same command resolves.
+    retryable_count: u64,
 }
 
 impl Reporter {
@@ -49,7 +53,8 @@ impl Reporter {
             diagnostic_count: 0,
             old_transfer_count: 0,
             is_refused: false,
-            has_record_limit: false,
+            reasons: BTreeSet::new(),
+            retryable_count: 0,
         }
     }
 
@@ -74,7 +79,10 @@ impl Reporter {
         for (instruction, report) in results {
             let is_old = report.reason == Some(UnknownReason::CreatedTooLongAgo.as_str());
             self.old_transfer_count += u64::from(is_old);
-            self.has_record_limit |= report.reason == Some(UnknownReason::RecordLimit.as_str());
+            let needs_date = report.reason == Some(UnknownReason::DateRequired.as_str());
+            self.retryable_count +=
+                u64::from(report.status == Status::Unknown && !is_old && !needs_date);
+            self.reasons.extend(report.reason);
             self.is_refused |= report.failure == Some(ClientErrorKind::Refused);
             if let (Some(reason), Some(message)) = (report.reason, &report.message)
                 && self.diagnostic_count < MAX_DIAGNOSTIC_COUNT
@@ -92,7 +100,7 @@ impl Reporter {
     pub async fn finish_report(
         mut self,
         counts: &StatusCounts,
-        retry_advice: RetryAdvice,
+        id_window: Duration,
     ) -> CommandResult {
         print_on_thread(self.extend_reports(|builder| builder.finish_report(counts))?).await?;
         self.file.map_or(Ok(()), |(_, file)| file.commit(&[]))?;
@@ -122,13 +130,7 @@ impl Reporter {
                  Keep the ids of all others.",
             );
         }
-        if conflict > 0 {
-            print_diagnostic(
-                "An id in conflict belongs to an earlier transfer with other details. Do not pay \
-                 it again: `dimora transfer show ID` prints that transfer. If its payee and amount \
-                 are the same, its reference or its customers differ.",
-            );
-        }
+        self.reasons.into_iter().for_each(print_advice);
         if self.old_transfer_count > 0 {
             print_diagnostic(format_args!(
                 "Transfers dated before the id window: {}. They were not paid now, and may have \
@@ -139,13 +141,8 @@ impl Reporter {
         if self.is_refused {
             print_diagnostic("A retry fails until the cause of the refusal is removed.");
         }
-        if self.has_record_limit {
-            print_diagnostic(
-                "After record_limit, a retry fails for as long as the bank is suspended.",
-            );
-        }
-        if unknown > self.old_transfer_count {
-            retry_advice.print();
+        if self.retryable_count > 0 {
+            print_retry_advice(id_window);
         }
         Ok(match (rejected, conflict, unknown) {
             (0, 0, 0) => ExitStatus::Success,
@@ -179,35 +176,10 @@ async fn print_on_thread(text: String) -> Result<()> {
     receiver.await?
 }
 
-/// How to repeat an import without paying twice.
-#[derive(Clone, Copy)]
-pub struct RetryAdvice {
-    pub id_window: Duration,
-    /// The start of this run, if it dates a transfer because the command and its input do not.
-    pub missing_date: Option<Timestamp>,
-}
-
-impl RetryAdvice {
-    pub fn print(self) {
-        if self.missing_date.is_some() {
-            return self.print_missing_date();
-        }
-        print_diagnostic(format_args!(
-            "Run the same command again: it pays each transfer at most once. It pays none whose \
-             date is over {} old by then.",
-            format_duration(self.id_window)
-        ));
-    }
-
-    pub fn print_missing_date(self) {
-        if let Some(started_at) = self.missing_date {
-            print_diagnostic(format_args!(
-                "Only the start of this run dates its transfers, so the same command pays them \
-                 again from {} after its first run. To repeat it, run the same command with \
-                 --created-at {} or, if this is not its first run, with the start of the first.",
-                format_duration(self.id_window),
-                format_time(started_at)
-            ));
-        }
-    }
+pub fn print_retry_advice(id_window: Duration) {
+    print_diagnostic(format_args!(
+        "Run the same command again: it pays each transfer at most once. It pays none whose date \
+         is over {} old by then.",
+        format_duration(id_window)
+    ));
 }

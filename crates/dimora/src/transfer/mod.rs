@@ -3,6 +3,7 @@
 //! Whatever can be checked locally is checked before anything is sent. Once a request may have
 //! left, every failure prints the id with status `unknown`, so that the caller can ask again.
 
+mod advice;
 mod call;
 mod dry_run;
 mod import;

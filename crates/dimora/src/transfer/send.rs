@@ -2,24 +2,22 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::ensure;
 use clap::Args;
 use dimora_client::{ClientErrorKind, read_wall_clock};
-use dimora_gateway::import::{
-    IdForm, choose_creation_time, generate_dated_id, normalize_reference, parse_text_id,
-};
+use dimora_gateway::import::{WrittenId, generate_dated_id, normalize_reference};
 use dimora_gateway::redating::{AmendableTransfer, send_transfer_with_redating};
 use dimora_gateway::time::parse_time;
 use dimora_types::{
-    Amount, Currency, Money, Reference, Timestamp, Transfer, TransferId, TransferStatus,
-    UnknownReason,
+    Amount, Currency, Money, Reference, Timestamp, Transfer, TransferStatus, UnknownReason,
 };
 
 use super::CommonOptions;
+use super::advice::print_advice;
 use super::call::Call;
 use crate::exit::CommandResult;
 use crate::options::{parse_duration, resolve_bank};
-use crate::output::{Output, format_time, print_diagnostic};
+use crate::output::{Output, print_diagnostic};
 
 #[derive(Args)]
 pub struct SendOptions {
@@ -33,9 +31,9 @@ pub struct SendOptions {
     #[arg(long, default_value = "EUR")]
     currency: Currency,
     /// Sending the same id again pays once. A UUID, or text that maps to one [default: a new id]
-    #[arg(long, value_parser = parse_new_id)]
-    id: Option<(TransferId, IdForm)>,
-    /// When the transfer was first sent, so that a repeat after the id window pays nothing
+    #[arg(long)]
+    id: Option<WrittenId>,
+    /// When the transfer was first sent. Without it, the ledger keeps an undated id for good
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<Timestamp>,
     /// Text for the payee, up to 140 characters
@@ -51,13 +49,10 @@ pub struct SendOptions {
     common: CommonOptions,
 }
 
-fn parse_new_id(text: &str) -> Result<(TransferId, IdForm)> {
-    Ok((parse_text_id(text)?, IdForm::from_text(text)))
-}
-
 pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResult {
-    let (id, id_form) =
-        (options.id).unwrap_or_else(|| (generate_dated_id(read_wall_clock()), IdForm::Hyphenated));
+    let is_generated = options.id.is_none();
+    let written_id = (options.id).unwrap_or_else(|| generate_dated_id(read_wall_clock()).into());
+    let id = written_id.id;
     let currency = options.currency;
     let amount = Amount::parse_positive(&options.amount, currency)?;
     let mut call = Call::prepare(&options.common, id).await?;
@@ -70,25 +65,19 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
     call.describe(call.bank, payee, Money { amount, currency });
 
     let now = read_wall_clock();
-    let created_at = choose_creation_time(id, id_form, options.created_at, now);
-    let retry = match (options.id, options.created_at) {
-        (None, _) => format!("run the same command with --id {id}"),
-        (_, None) if created_at == now => {
-            format!(
-                "run the same command with --created-at {}",
-                format_time(now)
-            )
-        }
-        _ => "run the same command again".to_owned(),
+    let retry = match is_generated {
+        true => format!("run the same command with --id {id}"),
+        false => "run the same command again".to_owned(),
     };
     let transfer = Transfer {
         expires_at: (options.expires_in).map(|duration| now.saturating_add(duration)),
         reference: options.reference.unwrap_or(Reference::EMPTY),
         is_two_phase: options.two_phase,
-        ..Transfer::new(id, payee, amount, currency, created_at)
+        ..Transfer::new(id, payee, amount, currency, now)
     };
+    let transfer = written_id.complete_transfer(transfer, options.created_at);
     let send = async {
-        if options.id.is_none() {
+        if is_generated {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
         let item = AmendableTransfer::new(transfer, &options.to);
@@ -109,7 +98,9 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
             ClientErrorKind::NotSent => None,
         },
     };
+    let reason = answer.as_ref().ok().and_then(|it| it.value.status.reason());
     let result = call.finish(answer, |result| *result, output);
+    reason.into_iter().for_each(print_advice);
     if let Some(precondition) = precondition {
         print_diagnostic(format_args!(
             "The transfer may have settled or may still settle. To find out, {precondition}{retry} \

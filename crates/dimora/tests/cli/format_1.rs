@@ -279,8 +279,11 @@ fn payments_of_format_3_are_not_paid_again_in_another_form() {
     fixture.write_file("other-creditor.xml", &other_creditor);
 
     assert_eq!(import(3, "numeric.csv"), 0);
-    assert_ne!(import(1, "other-creditor.xml"), 0);
-    import(1, "message.xml");
+    let rewritten = fixture.read_file("numeric.csv").replace("17.2,", "17.20,");
+    fixture.write_file("rewritten.csv", &rewritten);
+    assert_eq!(import(3, "rewritten.csv"), 2);
+    assert_eq!(import(1, "other-creditor.xml"), 4);
+    assert_eq!(import(1, "message.xml"), 4);
     assert_eq!([1, 3].map(|bank| fixture.get_balance(bank)), balances);
 }
 

@@ -26,11 +26,11 @@ fn build_transfer(id: &str, payee: &str) -> Value {
     json!({ "id": id, "payee": payee, "amount": "1.00", "currency": "EUR" })
 }
 
-fn read_key(fixture: &Fixture) -> SecretKey {
+pub fn read_key(fixture: &Fixture) -> SecretKey {
     SecretKey::from_text(&fixture.read_file("banks/bank-1.key")).unwrap()
 }
 
-fn create_client(fixture: &Fixture, signer: impl Signer) -> Client {
+pub fn create_client(fixture: &Fixture, signer: impl Signer) -> Client {
     let cluster = ClusterFile::from_toml(&fixture.read_file("cluster.toml")).unwrap();
     let config = ClientConfig {
         timeout: Duration::from_secs(120),

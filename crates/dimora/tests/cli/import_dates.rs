@@ -10,9 +10,10 @@ use dimora_types::Timestamp;
 use serde_json::{Value, json};
 
 use crate::admin::execute_command;
-use crate::fixture::{Fixture, Run, wait_until};
-use crate::gateway_fixture::Gateway;
-use crate::repeats::{build_message, extract_retry_options};
+use crate::fixture::{Fixture, Run, format_id, wait_until};
+use crate::gateway_fixture::{Gateway, read_body};
+use crate::repeats::build_message;
+use crate::similar_ids::{build_file, import_rows};
 
 const HEADER: &str = "id,payee,amount,currency,value date\n";
 const HOUR: Duration = Duration::from_hours(1);
@@ -51,9 +52,10 @@ fn run_until_settled(mut command: impl FnMut() -> Run) -> Run {
 
 /// Waits until the ledger has dropped every id that is dated now or earlier.
 fn wait_for_id_expiry(fixture: &Fixture) {
-    run_until_settled(|| fixture.run_as_bank(1, "transfer send --to bank-3 --amount 1 --id LAST"));
+    let send = || fixture.run_as_bank(1, "transfer send --to bank-3 --amount 1");
+    let id = run_until_settled(send).expect_json(0)["id"].take();
     wait_until("the id is dropped", || {
-        let run = fixture.run_as_bank(1, "transfer show LAST");
+        let run = fixture.run_as_bank(1, &format!("transfer show {}", id.as_str().unwrap()));
         run.stdout.contains("not_found")
     });
 }
@@ -85,15 +87,13 @@ fn repeat_after_the_id_window_pays_nothing() {
         "old.csv",
         &format!("{HEADER}B,bank-2,100.00,EUR,2021-01-01\n"),
     );
-    let run = run_until_settled(|| import("old.csv --allow-old-file"));
-    assert!(!run.stderr.contains("at most once"), "{run:?}");
+    run_until_settled(|| import("old.csv --allow-old-file"));
     assert_eq!(fixture.get_balance(2), "1000111.00");
 
     wait_for_id_expiry(&fixture);
     import("future.csv").expect_code(0);
     run_until_settled(import_copy);
-    let options = extract_retry_options(&run.stderr);
-    import(&format!("old.csv --allow-old-file {options}")).expect_error(3, "created_too_long_ago");
+    import("old.csv --allow-old-file").expect_error(4, "id_reused");
     assert_eq!(fixture.get_balance(2), "1000111.00");
 }
 
@@ -107,7 +107,7 @@ fn retry_that_is_dated_inside_the_id_window_pays_nothing_after_it() {
         fixture.run_as_bank(1, &command)
     };
     let window_end = read_wall_clock().saturating_add(Duration::from_secs(25));
-    run_until_settled(|| send(""));
+    run_until_settled(|| send(&format!("--created-at {}", format_time(read_wall_clock()))));
     // That takes 40 s, and each gap of over 10 s between blocks can add a window.
     let deadline = Instant::now() + Duration::from_mins(10);
     while !(fixture.run_as_bank(1, "transfer show A").stdout).contains("not_found") {
@@ -121,20 +121,101 @@ fn retry_that_is_dated_inside_the_id_window_pays_nothing_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "an undated copy was paid again")]
 fn copy_of_an_undated_file_is_not_paid_after_the_id_window() {
     let fixture = start_cluster_with_short_id_window();
-    let import_copy = || {
-        fixture.write_file("copy.csv", &format!("{HEADER}A,bank-2,1.00,EUR,\n"));
-        fixture.run_as_bank(1, "transfer import copy.csv")
-    };
-    run_until_settled(import_copy);
+    let gateway = Gateway::start(&fixture, 1);
+    let uuid = format_id(1);
+    let rows = [("A", 1), ("007", 1), (&uuid, 1), ("B", 9_000_000)];
+    wait_until("the file is decided", || {
+        import_rows(&fixture, &rows).code == 1
+    });
     wait_for_id_expiry(&fixture);
-    run_until_settled(import_copy);
+
+    let run = import_rows(&fixture, &rows);
     assert!(
-        fixture.get_balance(2) == "1000001.00",
-        "an undated copy was paid again"
+        run.stderr.contains("give it another id, or a date"),
+        "{run:?}"
     );
+    let report = run.expect_json(4);
+    for (index, expected) in ["settled", "settled", "settled", "rejected"]
+        .into_iter()
+        .enumerate()
+    {
+        let fields = ["reason", "first_status"].map(|name| &report["transfers"][index][name]);
+        assert_eq!(fields, ["id_reused", expected]);
+    }
+    let response = gateway.send_request("POST", "/v1/files", &[], &build_file(&rows));
+    assert_eq!(
+        read_body(response, 200).matches("id_reused").count(),
+        rows.len()
+    );
+    for (id, expected) in [
+        ("A", "id_reused"),
+        (&uuid, "id_reused"),
+        ("7", "similar_id"),
+    ] {
+        let body = json!({ "id": id, "payee": "bank-2", "amount": "1", "currency": "EUR" });
+        let bulk = json!({ "transfers": [body] });
+        assert_eq!(
+            gateway.post_json("/v1/transfers", &body, 409)["reason"],
+            expected
+        );
+        assert_eq!(
+            gateway.post_json("/v1/bulk-transfers", &bulk, 200)["counts"]["conflict"],
+            1
+        );
+        let send = format!("transfer send --to bank-2 --amount 1 --id {id}");
+        fixture.run_as_bank(1, &send).expect_code(4);
+    }
+    assert_eq!(
+        gateway.get_json("/v1/transfers/A", 200)["first_status"],
+        "settled"
+    );
+    assert_eq!(fixture.get_balance(2), "1000003.00");
+
+    // With a date, the id is that of another payment.
+    run_until_settled(|| {
+        let now = format_time(read_wall_clock());
+        fixture.run_as_bank(
+            1,
+            &format!("transfer send --to bank-2 --amount 1 --id A --created-at {now}"),
+        )
+    });
+}
+
+#[test]
+fn undated_transfer_past_the_marker_limit_is_paid_with_a_date() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    execute_command(&fixture, "set-marker-limit --limit 0").expect_code(0);
+    let send = "transfer send --to bank-2 --amount 1";
+    for run in [
+        import_rows(&fixture, &[("A", 1)]),
+        fixture.run_as_bank(1, &format!("{send} --id A")),
+    ] {
+        assert!(!run.stderr.contains("same command again"), "{run:?}");
+        run.expect_error(3, "the same command with --created-at");
+    }
+    let body = json!({ "id": "A", "payee": "bank-2", "amount": "1", "currency": "EUR" });
+    let answer = gateway.post_json("/v1/transfers", &body, 409);
+    assert_eq!(
+        [&answer["status"], &answer["reason"]],
+        ["unknown", "date_required"]
+    );
+
+    // Each way to date a transfer needs no marker, and neither does a generated id.
+    let now = read_wall_clock();
+    gateway.post_json("/v1/transfers", &build_body("A", now), 200);
+    fixture.run_as_bank(1, send).expect_code(0);
+    import_rows(&fixture, &[(&generate_dated_id(now).to_string(), 1)]).expect_code(0);
+    fixture.write_file(
+        "dated.csv",
+        &format!("{HEADER}B,bank-2,1.00,EUR,{}\n", format_time(now)),
+    );
+    fixture
+        .run_as_bank(1, "transfer import dated.csv")
+        .expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000004.00");
 }
 
 #[test]

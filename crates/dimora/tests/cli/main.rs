@@ -34,6 +34,7 @@ mod renewals;
 mod repeats;
 mod retention;
 mod secrets;
+mod similar_ids;
 mod statement_periods;
 mod statements;
 mod status_page;

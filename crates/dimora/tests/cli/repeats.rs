@@ -29,7 +29,7 @@ pub fn build_message(created_at: &str, amount: &str, creditor: &str) -> String {
 }
 
 /// Returns the options that the last advice in `stderr` adds to the same command.
-pub fn extract_retry_options(stderr: &str) -> String {
+fn extract_retry_options(stderr: &str) -> String {
     let (_, advice) = stderr.rsplit_once("the same command with ").expect(stderr);
     let words: Vec<_> = advice.split_whitespace().take(2).collect();
     words.join(" ")
@@ -160,18 +160,6 @@ fn reused_uetr_with_another_creditor_is_a_conflict() {
         assert!(run.stdout.contains(&format!("<TxSts>{status}<")), "{run:?}");
     }
     assert_eq!(fixture.get_balance(2), "1000005.00");
-
-    // The customers of a transfer that another interface has sent are unknown.
-    let send = format!("transfer send --to bank-2 --amount 5 --id {}", format_id(1));
-    fixture.run_as_bank(3, &send).expect_code(0);
-    for creditor in ["Ben", "Ann"] {
-        assert!(
-            import(3, creditor)
-                .expect_code(0)
-                .stdout
-                .contains("<Cd>DUPL</Cd>")
-        );
-    }
 }
 
 #[test]
@@ -254,11 +242,9 @@ fn advice_after_an_outage_or_a_signal_pays_once() {
         retries.push(format!("{send} {}", extract_retry_options(&line)));
     }
     let send = "transfer send --to bank-2 --amount 100 --id INV-8 --receipt receipt.json";
-    let run = fixture.run_as_bank(1, &format!("{send} --timeout 500ms"));
-    retries.push(format!(
-        "{send} {}",
-        extract_retry_options(&run.expect_code(3).stderr)
-    ));
+    (fixture.run_as_bank(1, &format!("{send} --timeout 500ms")))
+        .expect_error(3, "same command again");
+    retries.push(send.to_owned());
     fixture.write_file(
         "row.csv",
         "id,payee,amount,currency\nINV-9,bank-2,1000,EUR\n",
@@ -300,7 +286,6 @@ fn refusal_of_a_former_key_is_unknown_and_not_retryable() {
     let run = fixture.run(&format!(
         "{send} --json --cluster stale.toml --key banks/bank-1.key"
     ));
-    let options = extract_retry_options(&run.stderr);
     assert!(run.stderr.contains("remove the cause"), "{run:?}");
     assert_eq!(run.expect_json(3)["status"], "unknown");
     let body = json!({ "id": "INV-1", "payee": "bank-2", "amount": "5", "currency": "EUR" });
@@ -320,9 +305,7 @@ fn refusal_of_a_former_key_is_unknown_and_not_retryable() {
     );
     gateway.get_json("/v1/accounts", 403);
 
-    let answer = fixture
-        .run_as_bank(9, &format!("{send} {options}"))
-        .expect_json(0);
+    let answer = fixture.run_as_bank(9, send).expect_json(0);
     assert_eq!(answer["is_duplicate"], true);
     assert_eq!(fixture.get_balance(2), "1000005.00");
 }
@@ -355,16 +338,16 @@ fn receipts_and_reports_are_private_and_overwrite_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a reused id without a customer record was settled")]
 fn uetr_that_was_first_sent_without_customers_is_a_conflict() {
     let fixture = Fixture::start_cluster(4);
     let send = format!("transfer send --to bank-2 --amount 5 --id {}", format_id(1));
     fixture.run_as_bank(1, &send).expect_code(0);
     let now = format_time(dimora_client::read_wall_clock());
     fixture.write_file("message.xml", &build_message(&now, "5", "Ben"));
-    let run = fixture.run_as_bank(1, "transfer import message.xml");
-    assert!(
-        run.code == 4,
-        "a reused id without a customer record was settled"
-    );
+    let report = fixture
+        .run_as_bank(1, "transfer import message.xml")
+        .expect_json(4);
+    let fields = ["reason", "first_status"].map(|name| &report["transfers"][0][name]);
+    assert_eq!(fields, ["customers_unknown", "settled"]);
+    assert_eq!(fixture.get_balance(2), "1000005.00");
 }

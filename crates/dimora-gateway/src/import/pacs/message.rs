@@ -3,19 +3,20 @@
 
 use std::collections::HashSet;
 
-use dimora_types::{Amount, Currency, Timestamp, TransferId};
+use dimora_types::{Amount, Currency, Reference, Timestamp, TransferId};
 
 use super::application_header::ApplicationHeader;
+use super::customers::{compute_customer_digest, join_customer_values};
 use super::fields::{Field, Fields};
 use super::parties::Blocks;
 use crate::import::agent_check::AgentCheck;
-use crate::import::customers::compute_customer_digest;
+use crate::import::date_text::convert_to_date;
 use crate::import::dates::{DateKind, IdForm, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::{Instruction, OriginalIds, normalize_reference};
 use crate::import::number::{convert_to_sum_units, format_sum, normalize_xml_number};
 use crate::import::text_id::check_identifier;
-use crate::import::unset_id::{check_assigned, is_unset};
+use crate::import::unset_id::check_assigned;
 
 /// In order of preference.
 const REFERENCE_PATHS: [&str; 2] = ["RmtInf/Ustrd", "RmtInf/Strd/CdtrRefInf/Ref"];
@@ -26,6 +27,8 @@ pub struct Message<'a> {
     header: Fields,
     /// From both headers.
     dates: Option<TimeRange>,
+    /// From the group header.
+    settlement_date: Option<TimeRange>,
     now: Timestamp,
     transaction_count: u64,
     /// See [`convert_to_sum_units`].
@@ -45,16 +48,16 @@ impl<'a> Message<'a> {
         if header.get_text("MsgId").is_empty() {
             return name_field("MsgId", Err(Problem::Missing));
         }
-        let dates = TimeRange::find_earliest([
-            application_header.dates,
-            header.parse_date("CreDtTm", DateKind::Creation, now)?,
-            header.parse_date("IntrBkSttlmDt", DateKind::Settlement, now)?,
-        ]);
+        let creation_time = header.parse_date("CreDtTm", DateKind::Creation, now)?;
+        let settlement_date = header.parse_date("IntrBkSttlmDt", DateKind::Settlement, now)?;
+        let dates =
+            TimeRange::find_earliest([application_header.dates, creation_time, settlement_date]);
         Ok(Self {
             name,
             application_header,
             header,
             dates,
+            settlement_date,
             now,
             transaction_count: 0,
             sum: 0,
@@ -77,42 +80,16 @@ impl<'a> Message<'a> {
         }
 
         let uetr = fields.get_text("PmtId/UETR");
-        let original = OriginalIds {
+        let mut original = OriginalIds {
             message_name: self.name.clone(),
             message_id: self.header.get_text("MsgId").to_owned(),
             instruction_id: fields.get_text("PmtId/InstrId").to_owned(),
             end_to_end_id: fields.get_text("PmtId/EndToEndId").to_owned(),
             transaction_id: fields.get_text("PmtId/TxId").to_owned(),
             has_uetr: !uetr.is_empty(),
+            content: String::new(),
         };
-        let id = if original.has_uetr {
-            name_field("PmtId/UETR", check_assigned(uetr))?;
-            name_field(
-                "PmtId/UETR",
-                uetr.parse().map_err(|_| Problem::InvalidUuid(uetr.into())),
-            )?
-        } else if self.application_header.is_possible_duplicate {
-            return Err(Problem::UnidentifiedDuplicate);
-        } else {
-            let identifiers = [
-                ("MsgId", &original.message_id),
-                ("PmtId/InstrId", &original.instruction_id),
-                ("PmtId/EndToEndId", &original.end_to_end_id),
-                ("PmtId/TxId", &original.transaction_id),
-            ];
-            for (path, text) in identifiers {
-                name_field(path, check_identifier(text))?;
-            }
-            if identifiers.iter().all(|(_, text)| is_unset(text)) {
-                name_field("MsgId", check_assigned(&original.message_id))?;
-            }
-            // The first keeps the id that it has as the only one of its kind.
-            let is_later_placeholder = original.has_only_placeholders()
-                && !self
-                    .placeholder_ids
-                    .insert(original.derive_id(self.transaction_count, false));
-            original.derive_id(self.transaction_count, is_later_placeholder)
-        };
+        let id = self.choose_id(uetr, &original)?;
         let (path, reference) = REFERENCE_PATHS
             .into_iter()
             .chain(original.has_end_to_end_id().then_some("PmtId/EndToEndId"))
@@ -133,19 +110,75 @@ impl<'a> Message<'a> {
         };
         let (payee, checks) = blocks.find_parties()?;
         let date = fields.parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?;
+        if !original.has_uetr {
+            original.content = self.describe_content(&original, date, fields, &reference);
+        }
         let instruction = Instruction {
             position,
             id,
-            id_form: IdForm::from_text(fields.get_text("PmtId/UETR")),
+            id_form: IdForm::from_text(uetr),
             payee,
             amount,
             currency,
             reference,
             dates: TimeRange::find_earliest([self.dates, date]),
-            customer_digest: Some(compute_customer_digest(id, fields.iter_customer_values())),
+            customer_digest: Some(compute_customer_digest(id, fields)),
             original,
         };
         Ok((instruction, checks))
+    }
+
+    fn choose_id(&mut self, uetr: &str, original: &OriginalIds) -> Result<TransferId, Problem> {
+        if original.has_uetr {
+            let id = check_assigned(uetr)
+                .and_then(|()| uetr.parse().map_err(|_| Problem::InvalidUuid(uetr.into())));
+            return name_field("PmtId/UETR", id);
+        }
+        if self.application_header.is_possible_duplicate {
+            return Err(Problem::UnidentifiedDuplicate);
+        }
+        let identifiers = [
+            ("MsgId", &original.message_id),
+            ("PmtId/InstrId", &original.instruction_id),
+            ("PmtId/EndToEndId", &original.end_to_end_id),
+            ("PmtId/TxId", &original.transaction_id),
+        ];
+        for (path, text) in identifiers {
+            name_field(path, check_identifier(text))?;
+        }
+        if original.list_identifiers() == [""; 3] {
+            name_field("MsgId", check_assigned(&original.message_id))?;
+        }
+        // The first keeps the id that it has as the only one of its kind.
+        let first_id = original.derive_id(self.transaction_count, false);
+        Ok(
+            match original.has_only_placeholders() && !self.placeholder_ids.insert(first_id) {
+                true => original.derive_id(self.transaction_count, true),
+                false => first_id,
+            },
+        )
+    }
+
+    /// Returns [`OriginalIds::content`]. `settlement_date` is the transaction's own.
+    fn describe_content(
+        &self,
+        original: &OriginalIds,
+        settlement_date: Option<TimeRange>,
+        fields: &Fields,
+        reference: &Reference,
+    ) -> String {
+        // A standing order repeats its identifiers on another day.
+        let settlement_time = settlement_date.or(self.settlement_date).map(|it| it.start);
+        let time = settlement_time.or(self.dates.map(|it| it.end));
+        let day = time
+            .map(|time| convert_to_date(time).to_string())
+            .unwrap_or_default();
+        let is_anonymous = original.list_identifiers() == [""; 3];
+        let reference = if is_anonymous { reference.as_str() } else { "" };
+        // The guards compare `EndToEndId` by its value.
+        let values = fields.iter_customer_values();
+        let customers = join_customer_values(values.filter(|(party, _)| *party != "EndToEndId"));
+        [original.get_message_type(), &day, reference, &customers].join("\0")
     }
 
     pub fn check_control_totals(&self) -> Result<(), ImportError> {

@@ -5,6 +5,7 @@
 //! business application header applies to every message up to the next header.
 
 mod application_header;
+mod customers;
 mod envelope;
 mod fields;
 mod message;

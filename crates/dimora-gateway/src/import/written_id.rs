@@ -1,0 +1,59 @@
+//! The id of a transfer that is sent by itself or in a bulk request.
+
+use std::str::FromStr;
+
+use dimora_types::{RepeatChecks, Timestamp, Transfer, TransferId};
+
+use super::dates::{IdForm, find_creation_time};
+use super::error::Problem;
+use super::text_id::parse_text_id;
+use crate::guards::{IdSource, derive_id_guards};
+
+/// An id with its text, on which the date and the guards of its transfer depend.
+#[derive(Clone, Debug)]
+pub struct WrittenId {
+    pub id: TransferId,
+    text: String,
+}
+
+impl FromStr for WrittenId {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> Result<Self, Problem> {
+        Ok(Self {
+            id: parse_text_id(text)?,
+            text: text.to_owned(),
+        })
+    }
+}
+
+impl From<TransferId> for WrittenId {
+    fn from(id: TransferId) -> Self {
+        Self {
+            id,
+            text: id.to_string(),
+        }
+    }
+}
+
+impl WrittenId {
+    /// Dates `transfer` by `stated_time` or by this id, and adds its repeat checks. If neither is a
+    /// date, it keeps its `created_at`, which is the current time.
+    pub fn complete_transfer(
+        &self,
+        transfer: Transfer,
+        stated_time: Option<Timestamp>,
+    ) -> Transfer {
+        let form = IdForm::from_text(&self.text);
+        let date = find_creation_time(self.id, form, stated_time, transfer.created_at);
+        Transfer {
+            created_at: date.unwrap_or(transfer.created_at),
+            repeat_checks: RepeatChecks {
+                is_undated: date.is_none(),
+                guards: derive_id_guards(&transfer, &self.text, IdSource::Call),
+                customer_digest: None,
+            },
+            ..transfer
+        }
+    }
+}
