@@ -10,16 +10,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Digest, encode};
 use siphasher::sip::SipHasher13;
 
-use crate::disk::{Disk, DiskFile, PrefixedDisk};
+use crate::disk::{
+    Disk, DiskFile, PrefixedDisk, RestoringDisk, contains_file, copy_content, quarantine_file,
+    remove_file,
+};
 use crate::error::{IoContext, Result, tolerate_damage};
 use crate::layout::{
-    CHECKPOINT_NAME, COPY_SUFFIX, DAMAGED_SUFFIX, IdLogKind, JOURNAL_NAME, NamePattern,
-    SEGMENT_NAMES, TEMPORARY_SUFFIX, is_managed_file,
+    CHECKPOINT_NAME, COPY_SUFFIX, IdLogKind, JOURNAL_NAME, NamePattern, SEGMENT_NAMES,
+    TEMPORARY_SUFFIX, is_managed_file,
 };
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RecordFile, RecordKind};
 
-/// A copy is synced in steps of this size, so that it does not delay the syncs of the log.
-const COPY_CHUNK_BYTES: u64 = 4 << 20;
 const DIRECTORY_NAME: &str = "the data directory";
 
 #[derive(Clone)]
@@ -27,6 +28,8 @@ pub(crate) struct DataDirectory {
     pub disk: Arc<dyn Disk>,
     /// The names of the index runs that are opened and created through this handle.
     pub run_names: NamePattern,
+    /// The same as `disk`, if this is the data directory of a running store.
+    pub restoring_disk: Option<Arc<RestoringDisk>>,
     cluster_id: Digest,
     seed: u128,
     created_file_count: Arc<AtomicU64>,
@@ -38,6 +41,7 @@ impl DataDirectory {
         Self {
             disk,
             run_names: IdLogKind::Window.run_names(),
+            restoring_disk: None,
             cluster_id,
             seed,
             created_file_count: Arc::default(),
@@ -48,8 +52,24 @@ impl DataDirectory {
     pub fn with_disk(&self, disk: Arc<dyn Disk>) -> Self {
         Self {
             disk,
+            restoring_disk: None,
             ..self.clone()
         }
+    }
+
+    /// Returns this directory with protection against the deletion and the replacement of its open files.
+    pub fn with_restoration(&self) -> Self {
+        let disk = Arc::new(RestoringDisk::new(self.disk.clone()));
+        Self {
+            restoring_disk: Some(disk.clone()),
+            ..self.with_disk(disk)
+        }
+    }
+
+    /// Writes the open files again that another process has deleted or replaced. Returns false, and
+    /// logs the cause, if one is still missing. Its handle works meanwhile.
+    pub fn restore_open_files(&self) -> bool {
+        (self.restoring_disk.as_ref()).is_none_or(|disk| disk.restore_files())
     }
 
     /// Returns the files whose names start with `prefix` as a directory of their own.
@@ -71,12 +91,8 @@ impl DataDirectory {
         Ok(names)
     }
 
-    /// It lists no directory, which takes seconds on a large ledger.
     pub fn contains_file(&self, name: &str) -> Result<bool> {
-        match self.disk.open_file(name) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
-            result => result.map(|_| true).add_context("open", name),
-        }
+        contains_file(&*self.disk, name).add_context("open", name)
     }
 
     /// Returns the total size of the files whose names pass `is_counted`.
@@ -201,11 +217,10 @@ impl DataDirectory {
     /// Writes a synced copy of `source`, which has a temporary name until [`Self::publish_file`].
     pub fn create_copy(&self, source: &RecordFile, name: &str) -> Result<RecordFile> {
         let (size, target) = (source.get_size()?, self.create_file(name)?);
-        for offset in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
-            let length = COPY_CHUNK_BYTES.min(size - offset) as usize;
+        copy_content(size, |offset, length| {
             target.write_at(offset, &source.read_bytes(offset, length)?)?;
-            target.sync()?;
-        }
+            target.sync()
+        })?;
         Ok(target)
     }
 
@@ -225,25 +240,15 @@ impl DataDirectory {
 
     /// Removes a file if it exists. The removal is durable after the next [`Self::sync`].
     pub fn remove_file(&self, name: &str) -> Result<()> {
-        match self.disk.remove_file(name) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-            other => other.add_context("remove", name),
-        }
+        remove_file(&*self.disk, name).add_context("remove", name)
     }
 
-    /// Gives a file the suffix `.damaged` if it exists, and a number before it if that name is taken.
+    /// Durably gives a file the suffix `.damaged` if it exists.
     pub fn quarantine_file(&self, name: &str) -> Result<()> {
-        if !self.contains_file(name)? {
-            return Ok(());
+        if quarantine_file(&*self.disk, name).add_context("rename", name)? {
+            self.sync()?;
         }
-        let mut target = format!("{name}{DAMAGED_SUFFIX}");
-        for number in 2.. {
-            if !self.contains_file(&target)? {
-                break;
-            }
-            target = format!("{name}.{number}{DAMAGED_SUFFIX}");
-        }
-        self.rename_file(name, &target)
+        Ok(())
     }
 
     pub fn remove_all_files(&self) -> Result<()> {

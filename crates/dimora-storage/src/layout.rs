@@ -39,6 +39,8 @@ pub(crate) const MANIFEST_NAME: &str = "manifest";
 pub(crate) const COMMIT_NAME: &str = "staged.commit";
 /// Written and read back to test the device.
 pub(crate) const PROBE_NAME: &str = "probe";
+/// The unfinished copy of a file that another process has deleted or replaced.
+pub(crate) const RESTORED_NAME: &str = "restored";
 /// Exists from the loss of the journal until the core replaces it.
 pub(crate) const DAMAGE_MARKER_NAME: &str = "recovering";
 /// The same for lost records of the log.
@@ -133,7 +135,7 @@ pub(crate) enum FileKind {
     Scratch,
 }
 
-const FIXED_NAMES: [(&str, FileKind); 14] = [
+const FIXED_NAMES: [(&str, FileKind); 15] = [
     (JOURNAL_NAME, FileKind::Journal),
     (SPARE_NAME, FileKind::Journal),
     (PREVIOUS_NAME, FileKind::Journal),
@@ -148,6 +150,7 @@ const FIXED_NAMES: [(&str, FileKind); 14] = [
     (MANIFEST_NAME, FileKind::Manifest),
     (COMMIT_NAME, FileKind::Scratch),
     (PROBE_NAME, FileKind::Scratch),
+    (RESTORED_NAME, FileKind::Scratch),
 ];
 
 const NUMBERED_NAMES: [(NamePattern, FileKind); 9] = [

@@ -12,6 +12,7 @@ mod disk;
 mod error;
 mod executed_block;
 mod executor;
+mod file_monitor;
 mod headers;
 mod identity;
 mod ids;
@@ -34,13 +35,14 @@ mod worker;
 mod writer;
 
 pub use backup::{
-    BackupOptions, BackupReport, BackupScope, Completeness, LOW_SPACE_PERCENT, RestoreOptions,
-    RestoreReport, create_backup, record_backup_time, restore_backup,
+    BackupOptions, BackupReport, BackupScope, Completeness, RestoreOptions, RestoreReport,
+    create_backup, record_backup_time, restore_backup,
 };
-pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, inherit_owner};
+pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
+pub use file_monitor::FileMonitor;
 pub use identity::Owner;
 pub use maintenance::{Maintenance, RepairError, RepairSource, Retention, ScrubStep};
 pub use options::StoreOptions;

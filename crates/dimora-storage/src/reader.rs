@@ -106,10 +106,17 @@ impl Reader {
         ids.any(|id| state.damaged_page_files.contains(&id))
     }
 
-    /// How often the start and the scrub have found damage, or a query a read error. A torn last commit is none,
-    /// and neither are the blocks that a restored node lacks.
+    /// How often the start and the scrub have found damage, a query a read error, or a check a deleted file.
+    /// A torn last commit is none, and neither are the blocks that a restored node lacks.
     pub fn get_damage_count(&self) -> u64 {
-        self.state.lock().damage_count
+        let disk = self.log.directory.restoring_disk.as_ref();
+        self.state.lock().damage_count + disk.map_or(0, |it| it.get_loss_count())
+    }
+
+    /// Returns true while a file that another process has deleted or replaced cannot be written again.
+    pub fn has_missing_file(&self) -> bool {
+        let disk = self.log.directory.restoring_disk.as_ref();
+        disk.is_some_and(|it| it.has_missing_file())
     }
 
     /// Takes the oldest block that any peer claims to hold, or `None` if too few have said.

@@ -43,6 +43,7 @@ impl Store {
         options.archive = options.archive.take().map(add_retries);
         let directory = DataDirectory::new(add_retries(disk), *cluster.cluster_id(), options.seed);
         claim_directories(&directory, cluster, &options)?;
+        let directory = directory.with_restoration();
         let mut log = LogReader::open(directory.clone(), options.archive.clone())?;
         log.exclude_unchecked_segments()?;
         let log = Arc::new(log);

@@ -65,6 +65,7 @@ impl LogWriter {
     /// reports damage in the last group commit instead of taking it for a torn tail.
     pub fn close(mut self) -> Result<()> {
         self.write_guarded(&GroupCommit::default(), true)?;
+        self.log.directory.restore_open_files();
         self.journal.release_space(&self.log.directory)
     }
 

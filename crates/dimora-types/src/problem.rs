@@ -92,11 +92,16 @@ pub enum Problem {
          log grows; the operators can sign `admin create set-retention`, or its owner can remove the setting"
     )]
     PruningNotPermitted,
+    #[error(
+        "a file of this node's data directory has been deleted or replaced, and the node cannot write \
+         it again; its log names the cause, such as a full disk. Do not stop the node before that"
+    )]
+    MissingFile,
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 12] = [
+    pub const KINDS: [&str; 13] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
@@ -109,6 +114,7 @@ impl Problem {
         "awaiting_founding",
         "awaiting_ledger",
         "pruning_not_permitted",
+        "missing_file",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
@@ -137,6 +143,7 @@ impl Problem {
             Self::AwaitingFounding { .. } => "awaiting_founding",
             Self::AwaitingLedger => "awaiting_ledger",
             Self::PruningNotPermitted => "pruning_not_permitted",
+            Self::MissingFile => "missing_file",
         }
     }
 }

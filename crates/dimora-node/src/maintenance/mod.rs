@@ -4,6 +4,8 @@
 //! Nothing here is needed for ordering, so a failure is logged and retried, and never stops the
 //! node.
 
+mod file_checks;
+mod pacing;
 mod peer_source;
 mod rebuild_backoff;
 
@@ -12,9 +14,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_storage::{
-    LOW_SPACE_PERCENT, Maintenance, Reader, RepairError, ScrubStep, StorageError,
+    FileMonitor, LOW_SPACE_PERCENT, Maintenance, Reader, RepairError, ScrubStep, StorageError,
 };
 use dimora_types::Height;
+use pacing::STOP_POLL_INTERVAL;
 pub use peer_source::RepairInbox;
 use peer_source::{PeerPlan, PeerSource};
 use rand::seq::SliceRandom as _;
@@ -27,8 +30,6 @@ use crate::error::NodeError;
 use crate::lifecycle::Threads;
 use crate::peers::OutboundLinks;
 
-/// How often the thread looks for the stop signal.
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const EVIDENCE_REREAD_INTERVAL: Duration = Duration::from_secs(30);
@@ -71,6 +72,12 @@ pub fn spawn_maintenance(
     reader: Reader,
     outbound: Arc<OutboundLinks>,
 ) -> Result<(), NodeError> {
+    let monitor = FileMonitor::new(reader.clone());
+    let stop_signal = threads.stop_signal().clone();
+    threads.spawn("check-files", move || {
+        file_checks::run_file_checks(&monitor, &stop_signal);
+        Ok(())
+    })?;
     let mut peers: Vec<_> = context.cluster.committee().nodes().collect();
     peers.rotate_left(context.node.index());
     peers.remove(0);

@@ -16,7 +16,7 @@ use dimora_types::{
 use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
 
-use super::STOP_POLL_INTERVAL;
+use super::pacing::STOP_POLL_INTERVAL;
 use crate::peers::compute_silence_timeout;
 
 /// The largest block of 13 lanes fits. Later messages of the same request are dropped.

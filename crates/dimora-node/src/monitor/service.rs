@@ -37,6 +37,7 @@ pub struct StorageFigures {
     pub damaged_height: Option<Height>,
     pub is_history_incomplete: bool,
     pub is_id_log_damaged: bool,
+    pub has_missing_file: bool,
     pub is_pruning_forbidden: bool,
     pub unexecuted_update_sequence: Option<u64>,
 }
@@ -80,6 +81,7 @@ impl State {
             .chain((storage.is_history_incomplete).then_some(Problem::IncompleteHistory))
             .chain((storage.is_pruning_forbidden).then_some(Problem::PruningNotPermitted))
             .chain((storage.is_id_log_damaged).then_some(Problem::DamagedIdLog))
+            .chain((storage.has_missing_file).then_some(Problem::MissingFile))
             .chain(
                 (storage.unexecuted_update_sequence)
                     .map(|sequence| Problem::UnexecutedUpdate { sequence }),

@@ -74,6 +74,10 @@ impl DiskFile for Faulty<Arc<dyn DiskFile>> {
     fn get_size(&self) -> io::Result<u64> {
         self.inner.get_size()
     }
+    fn get_file_id(&self) -> io::Result<u128> {
+        self.inner.get_file_id()
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         self.inner.set_size(size)
     }

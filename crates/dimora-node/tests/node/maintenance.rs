@@ -50,6 +50,25 @@ async fn damaged_segment_is_repaired_from_a_peer() {
     wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
 }
 
+#[tokio::test]
+async fn files_that_are_deleted_under_a_running_node_return_and_raise_an_alert() {
+    let cluster = start_with_history().await;
+    let path = cluster.build_config(1).data_directory;
+    let names = ["identity", "identity.copy", FIRST_SEGMENT_NAME];
+    for name in names {
+        std::fs::remove_file(path.join(name)).unwrap();
+    }
+    wait_until("the files return", async || {
+        names.iter().all(|name| path.join(name).exists())
+    })
+    .await;
+    wait_until("the loss is counted", async || {
+        read_metric(&cluster, 1, "dimora_outdated_disk_events_total").await > 0.0
+    })
+    .await;
+    wait_for_whole_ledger(&cluster, &path, VerifyOptions::default()).await;
+}
+
 /// Each fetch takes 2.1 s to reach a peer.
 #[tokio::test]
 async fn damaged_segment_is_repaired_from_a_distant_peer() {

@@ -221,6 +221,10 @@ impl DiskFile for SimulatedFile {
         self.modify_inode(Inode::sync_content)
     }
 
+    fn get_file_id(&self) -> io::Result<u128> {
+        Ok(self.inode as u128)
+    }
+
     fn get_creation_id(&self) -> io::Result<Option<u128>> {
         Ok(self.disk.lock_state().creation_id)
     }

@@ -15,10 +15,9 @@ use super::earlier::{EarlierBackup, read_earlier_manifest};
 use super::manifest::{Manifest, check_completeness};
 use super::segments::{check_same_chain, ensure_certificate};
 use super::source::{Source, copy_evidence};
-use super::space::check_space;
 use super::state_files::{Directories, StateFiles};
 use crate::directory::DataDirectory;
-use crate::disk::Disk;
+use crate::disk::{Disk, check_space};
 use crate::error::{IoContext, Result, StorageError, tolerate_damage};
 use crate::layout::{BACKUP_TIME_NAMES, EVIDENCE_NAMES, IDENTITY_NAME};
 use crate::log::ArchiveList;
@@ -120,7 +119,7 @@ pub fn create_backup(
         required_bytes += source.log.open_segment_file(height)?.1.get_size()?;
     }
     let ledger_bytes = shares_disk.then_some(required_bytes + sum_sizes(&files));
-    check_space(&target, required_bytes, ledger_bytes)?;
+    check_space(&*target.disk, required_bytes, ledger_bytes)?;
 
     let (log, last_height) = plan.copy_segments(&source.log, &staging.files, &target, options)?;
     if last_height < earlier.last_height {

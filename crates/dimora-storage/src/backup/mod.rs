@@ -8,7 +8,6 @@ mod previous;
 mod restore;
 mod segments;
 mod source;
-mod space;
 mod state_files;
 
 pub use create::{BackupOptions, BackupReport, BackupScope, create_backup, record_backup_time};
@@ -16,5 +15,3 @@ pub use manifest::Completeness;
 pub(crate) use manifest::{Manifest, check_completeness, is_original_backup};
 pub(crate) use restore::restore_in_place;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
-pub use space::LOW_SPACE_PERCENT;
-pub(crate) use space::check_space;

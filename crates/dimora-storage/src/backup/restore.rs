@@ -15,10 +15,9 @@ use super::create::check_cancellation;
 use super::execution::CheckedExecution;
 use super::manifest::{Completeness, check_completeness};
 use super::previous::PreviousDirectory;
-use super::space::check_space;
 use crate::commit::Sequences;
 use crate::directory::DataDirectory;
-use crate::disk::{Disk, RetryingDisk};
+use crate::disk::{Disk, RetryingDisk, check_space};
 use crate::error::{StorageError, tolerate_damage};
 use crate::executor::Executor;
 use crate::headers::HeaderStore;
@@ -176,7 +175,7 @@ fn build_directory(
     }
     let carried_bytes = previous.as_ref().map(|it| it.measure_blocks(last_height));
     let required_bytes = source.measure_files(is_store_file)? + carried_bytes.unwrap_or(Ok(0))?;
-    check_space(target, required_bytes, None)?;
+    check_space(&*target.disk, required_bytes, None)?;
     state.take_if(|state| state.ledger.height() > last_height);
     let mut report = RestoreReport {
         first_height,

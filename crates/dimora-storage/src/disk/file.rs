@@ -4,11 +4,13 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, fchown};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
+use rustix::io::Errno;
 
+use super::directory_sync::DirectorySync;
 use super::{Disk, DiskFile, DiskSpace};
 
 /// Payments are stored in clear, so only the owner may read them.
@@ -16,21 +18,22 @@ const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 const DIRECTORY_MODE: u32 = 0o700;
 
 /// A directory of the local file system. It follows the directory through renames, as its open files
-/// do, so it never writes to another one that takes the path.
+/// do, so it never writes to another one that takes the path. For the same reason it stays on its mount.
 pub struct FileDisk {
     /// Holds any lock until the last user drops the disk.
     directory: File,
-    is_writable: bool,
+    /// `None` for a read-only disk.
+    directory_sync: Option<DirectorySync<File>>,
 }
 
 impl FileDisk {
     /// Opens `directory`, durably creating it and its ancestors if they do not exist.
     pub fn open(directory: &Path) -> io::Result<Self> {
         create_directory(&std::path::absolute(directory)?)?;
-        Ok(Self {
-            is_writable: true,
-            ..Self::open_read_only(directory)?
-        })
+        let mut disk = Self::open_read_only(directory)?;
+        let open_handle = || disk.open_with(".", OFlags::RDONLY);
+        disk.directory_sync = Some(DirectorySync::new(open_handle)?);
+        Ok(disk)
     }
 
     /// Like [`Self::open`], but fails with `ResourceBusy` while another disk holds `directory`.
@@ -51,8 +54,12 @@ impl FileDisk {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         Ok(Self {
             directory: rustix::fs::open(directory, flags, Mode::empty())?.into(),
-            is_writable: false,
+            directory_sync: None,
         })
+    }
+
+    fn is_writable(&self) -> bool {
+        self.directory_sync.is_some()
     }
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<File> {
@@ -95,14 +102,34 @@ fn create_directory(directory: &Path) -> io::Result<()> {
 pub fn inherit_owner(file: &File, directory: &File) -> io::Result<()> {
     let expected = directory.metadata()?;
     if expected.uid() != 0 && file.metadata()?.uid() == 0 {
-        fchown(file, Some(expected.uid()), Some(expected.gid()))?;
+        tolerate_refused_owner(fchown(file, Some(expected.uid()), Some(expected.gid())))?;
     }
     Ok(())
 }
 
+/// In a container root may lack `CAP_CHOWN`, or the owner may have no id. The file then stays with root,
+/// which is right if the node runs as root too.
+fn tolerate_refused_owner(result: io::Result<()>) -> io::Result<()> {
+    static WARNING: Once = Once::new();
+    match result {
+        Err(error)
+            if matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::PERM | Errno::INVAL)
+            ) =>
+        {
+            WARNING.call_once(|| {
+                tracing::warn!(%error, "new files belong to root, who may not give them to the directory's owner");
+            });
+            Ok(())
+        }
+        result => result,
+    }
+}
+
 impl Disk for FileDisk {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        if !self.is_writable {
+        if !self.is_writable() {
             return Err(io::ErrorKind::ReadOnlyFilesystem.into());
         }
         let file = self.open_with(name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)?;
@@ -111,7 +138,7 @@ impl Disk for FileDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let flags = if self.is_writable {
+        let flags = if self.is_writable() {
             OFlags::RDWR
         } else {
             OFlags::RDONLY
@@ -122,7 +149,12 @@ impl Disk for FileDisk {
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in Dir::read_from(&self.directory)? {
+        let mut entries = Dir::read_from(&self.directory)?.peekable();
+        // `Dir` lists a deleted directory as empty, without even its own entry.
+        if entries.peek().is_none() && self.directory.metadata()?.nlink() == 0 {
+            return Err(Errno::NOENT.into());
+        }
+        for entry in entries {
             let entry = entry?;
             let (name, mut file_type) = (entry.file_name(), entry.file_type());
             // Some file systems do not store the type in the directory.
@@ -157,8 +189,10 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        // An error is reported once per handle, so threads must not share one.
-        self.open_with(".", OFlags::RDONLY)?.sync_all()
+        match &self.directory_sync {
+            Some(directory_sync) => directory_sync.run(File::sync_all),
+            None => self.directory.sync_all(),
+        }
     }
 
     fn get_device_id(&self) -> io::Result<Option<u64>> {
@@ -195,6 +229,11 @@ impl DiskFile for File {
         self.sync_data()
     }
 
+    fn get_file_id(&self) -> io::Result<u128> {
+        let metadata = self.metadata()?;
+        Ok(u128::from(metadata.dev()) << 64 | u128::from(metadata.ino()))
+    }
+
     /// The inode number and the birth time in nanoseconds. No copy or archive tool can set them.
     fn get_creation_id(&self) -> io::Result<Option<u128>> {
         let metadata = self.metadata()?;
@@ -218,6 +257,25 @@ impl DiskFile for File {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_refused_change_of_the_owner_is_tolerated() {
+        tolerate_refused_owner(Err(Errno::PERM.into())).unwrap();
+        tolerate_refused_owner(Err(Errno::INVAL.into())).unwrap();
+        tolerate_refused_owner(Err(Errno::IO.into())).unwrap_err();
+    }
+
+    #[test]
+    fn a_deleted_directory_is_not_listed_as_empty() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path()).unwrap();
+        assert!(disk.list_files().unwrap().is_empty());
+        directory.close().unwrap();
+        assert_eq!(
+            disk.list_files().unwrap_err().kind(),
+            io::ErrorKind::NotFound
+        );
+    }
 
     #[test]
     fn only_a_read_only_file_system_is_opened_without_write_access() {

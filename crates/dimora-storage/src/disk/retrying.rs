@@ -222,6 +222,10 @@ impl DiskFile for RetryingFile {
         self.file.sync()
     }
 
+    fn get_file_id(&self) -> io::Result<u128> {
+        self.file.get_file_id()
+    }
+
     fn get_creation_id(&self) -> io::Result<Option<u128>> {
         self.file.get_creation_id()
     }

@@ -8,7 +8,6 @@ use std::ops::Range;
 use dimora_ledger::{Generation, ID_PAGE_BYTES, hash_id_page};
 use dimora_types::Digest;
 
-use crate::backup::check_space;
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
 use crate::layout::IdLogKind;
@@ -88,32 +87,6 @@ impl PageFile {
         PageFileId {
             log: self.log,
             first_page_number: self.pages.start,
-        }
-    }
-
-    /// Returns the handle for further pages. If the file has been deleted, or replaced by a shorter copy, that
-    /// is a new copy of it, since a start needs the name.
-    /// After a failed copy it is the old handle, which still works.
-    pub(super) fn restore_if_deleted(&self, directory: &DataDirectory) -> Result<RecordFile> {
-        let name = &self.file.name;
-        let is_stored = || -> Result<bool> {
-            let size_bytes = self.file.get_size()?;
-            Ok(directory.contains_file(name)? && directory.measure_file(name)? >= size_bytes)
-        };
-        if is_stored()? {
-            return Ok(self.file.clone());
-        }
-        tracing::warn!(name, "a file of the id log is deleted; writing it again");
-        let copy = check_space(directory, self.file.get_size()?, Some(0))
-            .and_then(|()| directory.copy_file(&self.file));
-        match copy {
-            Ok(_) => directory.repair_header(&self.file),
-            Err(error) if !is_stored()? => {
-                tracing::warn!(name, %error, "the file of the id log stays deleted");
-                directory.remove_temporary_file(name)?;
-                Ok(self.file.clone())
-            }
-            Err(error) => Err(error),
         }
     }
 

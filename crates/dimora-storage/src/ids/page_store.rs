@@ -210,15 +210,7 @@ impl PageFlush {
                     None => directory.publish_file(&file.file)?,
                 }
             }
-            // Only after the write is a copy that has replaced the file shorter.
-            match existing {
-                Some(_) => Ok(PageFile::new(
-                    file.restore_if_deleted(directory)?,
-                    self.log,
-                    generation,
-                )),
-                None => Ok(file),
-            }
+            Ok(file)
         };
         self.generations.iter().map(write_file).collect()
     }

@@ -96,6 +96,11 @@ impl ArchiveList {
         Ok(list)
     }
 
+    pub fn contains_segment(&self, first_height: Height) -> bool {
+        self.fingerprints.contains_key(&first_height)
+            && !self.unchecked_heights.contains(&first_height)
+    }
+
     /// Returns the content to store.
     pub fn add_segment(
         &mut self,

@@ -124,6 +124,14 @@ impl LogReader {
         (self.state.lock().archive_list.unchecked_heights).contains(&first_height)
     }
 
+    /// Like [`Self::list_sealed_ranges`], without the segments that this node has archived.
+    pub fn list_local_ranges(&self) -> Vec<Range<Height>> {
+        let mut ranges = self.list_sealed_ranges();
+        let archive_list = &self.state.lock().archive_list;
+        ranges.retain(|heights| !archive_list.contains_segment(heights.start));
+        ranges
+    }
+
     /// Gives an unchecked segment of the archive the suffix `.damaged`.
     pub fn quarantine_unchecked_segment(&self, first_height: Height) -> Result<()> {
         if let Some(archive) = &self.archive
@@ -264,8 +272,12 @@ impl LogReader {
     /// Has the scrub check block `height` next if `error` shows damage.
     pub fn report_read_error(&self, height: Height, error: &StorageError) {
         if error.is_damage() {
-            *self.suspect_height.lock() = Some(height);
+            self.report_suspect_block(height);
         }
+    }
+
+    pub fn report_suspect_block(&self, height: Height) {
+        *self.suspect_height.lock() = Some(height);
     }
 
     pub fn find_block(&self, height: Height) -> Result<StoredBlock> {

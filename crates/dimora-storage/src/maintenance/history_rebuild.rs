@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 
 use super::repair::fetch_block;
 use super::{Maintenance, RepairError, RepairSource, Retention};
-use crate::backup::check_space;
 use crate::directory::DataDirectory;
+use crate::disk::check_space;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::executor::Executor;
 use crate::layout::REBUILD_PREFIX;
@@ -180,7 +180,7 @@ impl HistoryRebuild {
     fn has_space(&self) -> Result<bool> {
         // A merge may remove a file meanwhile.
         let used_bytes = self.directory.measure_files(|_| true).unwrap_or(0);
-        match check_space(&self.directory, 0, Some(used_bytes)) {
+        match check_space(&*self.directory.disk, 0, Some(used_bytes)) {
             Err(StorageError::NoSpace { .. }) => Ok(false),
             result => result.map(|()| true),
         }

@@ -62,7 +62,7 @@ pub struct Maintenance {
     /// The segments below this height need no table from memory and no compaction.
     processed_below: Height,
     history_rebuild: Option<HistoryRebuild>,
-    /// A rebuild has left the id log damaged, so another waits until the scrub finds damage in a file that exists.
+    /// A rebuild has left the id log damaged, so another waits until the scrub finds damage again.
     has_id_log_repair_failed: bool,
     unchecked_segments: Option<UncheckedSegments>,
     /// The keys against which an unchecked segment is verified.

@@ -14,8 +14,8 @@ use dimora_types::{
 
 use super::scrub::BACKFILL_RESERVE_BYTES;
 use super::{Maintenance, install_segment, remove_temporary_segment, set_pruned_marker};
-use crate::backup::check_space;
 use crate::directory::DataDirectory;
+use crate::disk::check_space;
 use crate::error::StorageError;
 use crate::log::LogAppender;
 
@@ -82,7 +82,7 @@ impl Maintenance {
             matches!(&result, Err(RepairError::Storage(error)) if error.is_out_of_space());
         if (is_full || is_read_only) && !std::ptr::eq(directory, &log.directory) {
             let reserve_bytes = self.compute_reserve_bytes(&heights);
-            if check_space(&log.directory, 0, Some(reserve_bytes)).is_ok() {
+            if check_space(&*log.directory.disk, 0, Some(reserve_bytes)).is_ok() {
                 return self.write_segment(&log.directory, heights, committee, source);
             }
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use dimora_types::Height;
 
 use super::{Maintenance, Retention, save_table};
-use crate::backup::check_space;
+use crate::disk::check_space;
 use crate::error::{Result, tolerate_damage};
 use crate::log::{LogReader, SegmentScan, UncheckedSegments, read_table};
 
@@ -98,7 +98,8 @@ impl Maintenance {
             let is_awaited = (self.reader.get_awaited_height()).is_some_and(|it| it < first_height);
             let keeps_history = !matches!(self.retention, Retention::Prune { .. });
             // The disk of a node that prunes may be too small for every block.
-            let has_space = || check_space(&log.directory, 0, Some(BACKFILL_RESERVE_BYTES)).is_ok();
+            let has_space =
+                || check_space(&*log.directory.disk, 0, Some(BACKFILL_RESERVE_BYTES)).is_ok();
             if (keeps_history || is_awaited && has_space())
                 && first_height > 1
                 && self.scrubbed_from >= first_height

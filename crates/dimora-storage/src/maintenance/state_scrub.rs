@@ -1,7 +1,7 @@
 //! Finds damage in the page files and in the runs of the account history before a lookup or a merge does.
 
 use super::Maintenance;
-use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
+use crate::error::{Result, catch_damage, tolerate_damage};
 use crate::ids::PageFileId;
 use crate::index::Run;
 use crate::state::write_history_checkpoint;
@@ -39,8 +39,6 @@ impl Maintenance {
         file.file.release_cache();
         // It is opened again, since a start will need its name and its header too.
         let copy = file.open_copy(&self.reader.log.directory);
-        // A checkpoint restores a deleted file, and the rebuild cannot.
-        let is_deleted = copy.as_ref().is_err_and(StorageError::is_missing_file);
         let is_intact = tolerate_damage(copy.and_then(|it| it.verify_digest()))?.is_some();
         let state = &mut *state.lock();
         if is_intact {
@@ -51,7 +49,7 @@ impl Maintenance {
             .any(|it| it.file.salt == file.file.salt)
         {
             state.damage_count += u64::from(state.damaged_page_files.insert(file.id()));
-            self.has_id_log_repair_failed &= is_deleted;
+            self.has_id_log_repair_failed = false;
         }
         file.file.get_size().map(Some)
     }

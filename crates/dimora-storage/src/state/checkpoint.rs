@@ -64,6 +64,7 @@ impl CheckpointJob {
             .write_value_with_copy(CHECKPOINT_NAME, &self.checkpoint)?;
         self.readable.lock().page_files = flushed.list_page_files();
         self.ids.remove_obsolete_files()?;
+        self.directory.restore_open_files();
         self.readable.lock().checkpoint_height = self.checkpoint.height();
         Ok(flushed)
     }

@@ -106,6 +106,11 @@ impl EvidenceSet {
         self.missing_views.remove(&view);
     }
 
+    pub fn list_saved_views(&self) -> Vec<View> {
+        let saved = self.views.iter().filter(|(_, unsaved)| unsaved.is_none());
+        saved.map(|(view, _)| *view).collect()
+    }
+
     fn list_unsaved(&self) -> Vec<(View, Evidence)> {
         let entries = self.views.iter();
         entries

@@ -251,6 +251,10 @@ impl DiskFile for FaultyFile {
         self.inner.get_size()
     }
 
+    fn get_file_id(&self) -> io::Result<u128> {
+        self.inner.get_file_id()
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         self.state.lock().cached_offsets.split_off(&size);
         self.inner.set_size(size)

@@ -18,8 +18,12 @@ fn get_fixture_path() -> PathBuf {
 }
 
 pub fn load_fixture() -> SimulatedDisk {
+    load_directory(&get_fixture_path())
+}
+
+fn load_directory(fixture_path: &Path) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
-    for entry in std::fs::read_dir(get_fixture_path().join("data")).unwrap() {
+    for entry in std::fs::read_dir(fixture_path.join("data")).unwrap() {
         let entry = entry.unwrap();
         let file = disk.create_file(entry.file_name().to_str().unwrap());
         let (file, bytes) = (file.unwrap(), std::fs::read(entry.path()).unwrap());
@@ -27,6 +31,45 @@ pub fn load_fixture() -> SimulatedDisk {
     }
     disk.sync_directory().unwrap();
     disk
+}
+
+/// The later blocks repeat ids that only the fixture's runs point at.
+#[test]
+fn the_fixture_of_format_3_keeps_its_id_runs_through_an_interrupted_migration() {
+    let script = Script::new(FIXTURE_HEIGHT + 8);
+    let disk = load_directory(&get_fixture_path().with_file_name("format-3"));
+    script.verify_disk(&disk).unwrap();
+    let mut run_names = list_files(&disk, ".run");
+    run_names.retain(|name| name.starts_with("index-"));
+    assert_eq!(run_names.len(), 3);
+    let read_runs = || {
+        run_names
+            .iter()
+            .map(|it| read_file(&disk, it))
+            .collect::<Vec<_>>()
+    };
+    let (image, runs) = (disk.copy_image(), read_runs());
+    for operation_count in 0.. {
+        disk.restore_image(image.clone());
+        disk.schedule_failure(operation_count);
+        let is_done = script.open_store(&disk).is_ok();
+        disk.clear_failure();
+        disk.lose_power(&mut Random::new(operation_count));
+        script.verify_disk(&disk).unwrap();
+        let mut store = script.open_store(&disk).unwrap();
+        assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
+        assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
+        assert_eq!(read_runs(), runs);
+        for name in ["checkpoint", "checkpoint.copy"] {
+            assert_eq!(read_file(&disk, name)[VERSION_OFFSET], 4);
+        }
+        script.advance_store(&mut store, script.last_height());
+        script.check_reads(&store.reader);
+        assert_eq!(store.reader.get_damage_count(), 0);
+        if is_done {
+            break;
+        }
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod bit_flip;
 mod compaction;
 mod crash;
 mod damage;
+mod deleted_files;
 mod device_errors;
 mod execution;
 mod faulty_disk;

@@ -163,23 +163,19 @@ fn a_checkpoint_restores_a_file_of_the_id_log_that_a_copy_has_replaced() {
 }
 
 #[test]
-fn a_deleted_file_of_the_id_log_stops_no_later_repair() {
+fn a_damaged_file_of_the_id_log_is_repaired_although_it_is_deleted() {
     let script = Script::generate(30, 40, 3600);
     let disk = write_pruned_disk(&script);
     let mut node = PruningNode::start(&script, &disk);
-    let scrub_and_rebuild = |node: &mut PruningNode<'_>| {
-        while node.maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
-        assert!(node.store.reader.is_id_log_damaged());
-        node.run_rebuild(&script);
-    };
     let name = list_files(&disk, ".pages").remove(0);
     flip_bit(&disk, &name, 70);
     disk.remove_file(&name).unwrap();
-    scrub_and_rebuild(&mut node);
+    while node.maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+    assert!(node.store.reader.is_id_log_damaged());
+    node.run_rebuild(&script);
+    assert!(!node.store.reader.is_id_log_damaged(), "no repair has run");
     assert_eq!(node.fetch_blocks(&script, 1).unwrap(), 0);
     node.store.executor.write_checkpoint().unwrap();
-    scrub_and_rebuild(&mut node);
-    assert!(!node.store.reader.is_id_log_damaged(), "no repair has run");
     script.verify_disk(&disk).unwrap();
 }
 

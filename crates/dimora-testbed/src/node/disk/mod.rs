@@ -216,6 +216,10 @@ impl DiskFile for FaultFile {
         self.file.get_size()
     }
 
+    fn get_file_id(&self) -> io::Result<u128> {
+        self.file.get_file_id()
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         let resize = || self.file.set_size(size);
         self.owner.apply_change(false, resize, |log, resize| {

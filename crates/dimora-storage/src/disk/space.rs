@@ -1,6 +1,6 @@
 //! Refuses a copy that does not fit, before it starts.
 
-use crate::directory::DataDirectory;
+use super::Disk;
 use crate::error::{IoContext, Result, StorageError};
 
 /// A node warns when less than this share of its disk is free.
@@ -12,11 +12,11 @@ const MIN_RESERVE_BYTES: u64 = 256 << 20;
 /// `ledger_bytes` is the size of a node's ledger if `target` shares that node's disk. As much again
 /// must then stay free, up to the share at which the node warns.
 pub(crate) fn check_space(
-    target: &DataDirectory,
+    target: &dyn Disk,
     required_bytes: u64,
     ledger_bytes: Option<u64>,
 ) -> Result<()> {
-    let space = target.disk.get_space();
+    let space = target.get_space();
     let Some(space) = space.add_context("measure", "the target directory")? else {
         return Ok(());
     };

@@ -1,0 +1,15 @@
+//! Waits that end when the node stops.
+
+use std::time::{Duration, Instant};
+
+use tokio_util::sync::CancellationToken;
+
+/// How often a waiting thread looks for the stop signal.
+pub(super) const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) fn sleep_until_stop(duration: Duration, stop_signal: &CancellationToken) {
+    let start = Instant::now();
+    while !stop_signal.is_cancelled() && start.elapsed() < duration {
+        std::thread::sleep(STOP_POLL_INTERVAL);
+    }
+}
