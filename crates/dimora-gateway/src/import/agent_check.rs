@@ -13,8 +13,8 @@ pub enum Party {
     Payee(Label),
     /// The payer, or this payee.
     Either(Label),
-    /// No member, because a CSV row that named one there could be two rows. It has the number of
-    /// that row, if the check comes with a later one.
+    /// No member, because a CSV row that named one there would have a second reading, which `field`
+    /// describes. It has the number of that row, if the check comes with a later one.
     NonMember(Option<u64>),
 }
 

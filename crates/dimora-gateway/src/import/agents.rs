@@ -119,7 +119,9 @@ impl Agents {
                 Party::Payee(payee) | Party::Either(payee) => ("payee", Ok(members[payee])),
                 Party::NonMember(row_number) => {
                     let location = format.get_location(row_number.unwrap_or(*position));
-                    return Err(Problem::JoinedRows(check.alias.to_string())
+                    let repair = check.field.to_string();
+                    let payee = check.alias.clone();
+                    return Err(Problem::OtherPayeeReading { repair, payee }
                         .at(location)
                         .into());
                 }

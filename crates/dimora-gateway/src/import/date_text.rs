@@ -9,7 +9,8 @@ use jiff::tz::Offset;
 use super::error::Problem;
 
 /// Formats with the year first or a named month, and the dotted one, which is always day first.
-const UNAMBIGUOUS_FORMATS: [&str; 9] = [
+const UNAMBIGUOUS_FORMATS: [&str; 10] = [
+    "%Y-%m-%d",
     "%Y/%m/%d",
     "%Y.%m.%d",
     "%d.%m.%Y",
@@ -21,9 +22,9 @@ const UNAMBIGUOUS_FORMATS: [&str; 9] = [
     "%Y-%m-%d%:z",
 ];
 const AMBIGUOUS_FORMATS: [&str; 4] = ["%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y"];
-const SHORT_YEAR_FORMATS: [&str; 4] = ["%d/%m/%y", "%m/%d/%y", "%d.%m.%y", "%d-%b-%y"];
-/// These also match a sort code, or the start of `8 Jan 28 payments`.
-const LABELLED_SHORT_YEAR_FORMATS: [&str; 3] = ["%d-%m-%y", "%m-%d-%y", "%d %b %y"];
+const SHORT_YEAR_FORMATS: [&str; 3] = ["%d/%m/%y", "%m/%d/%y", "%d.%m.%y"];
+/// These also match a sort code.
+const LABELLED_SHORT_YEAR_FORMATS: [&str; 2] = ["%d-%m-%y", "%m-%d-%y"];
 const YEAR_FIRST_FORMATS: [&str; 2] = ["%y/%m/%d", "%y.%m.%d"];
 /// Up to this age, a date such as `26/12/28` may be that of the export, with its year first.
 const MAX_EXPORT_AGE: SignedDuration = SignedDuration::from_hours(31 * 24);

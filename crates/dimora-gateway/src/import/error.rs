@@ -8,6 +8,9 @@ use dimora_types::{
 
 use super::number::NumberError;
 
+const READING_ADVICE: &str = "Restore any lost line end or quote, and give every row all its cells. \
+    If the row is correct, enclose its texts and names in quotes, or write its amount with all decimals";
+
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
     #[error("{location}: {problem}")]
@@ -150,8 +153,10 @@ pub enum Problem {
         name: String,
         expected: &'static [&'static str],
     },
-    #[error("the row has as many cells as the header, but is above it")]
+    #[error("the row looks like one below the header, but is above it")]
     RowAboveHeader,
+    #[error("the next cell {0:?} may continue this list; enclose each list in quotes")]
+    SplitList(String),
     #[error("the header has no `{0}` column")]
     MissingColumn(&'static str),
     #[error("the header has no `currency` column; add one, or set --currency")]
@@ -159,7 +164,7 @@ pub enum Problem {
     #[error("the header has two `{0}` columns; rename or remove one")]
     DuplicateColumn(&'static str),
     #[error(
-        "the row starts like a comment; delete it, or put its first cell in quotes to have it paid"
+        "the row starts like a comment; delete it, or put its first cell in quotes to have it read"
     )]
     CommentRow,
     #[error("the row looks like a transfer, but is above the header")]
@@ -192,25 +197,56 @@ pub enum Problem {
     CutRow(String),
     #[error(
         "the row has {actual} cells and the header has {expected}, so a missing cell or delimiter \
-         may have changed the payment; give every row all its cells, the empty ones too"
+         may have shifted its values; give every row all its cells, the empty ones too"
     )]
     ShortRow { actual: usize, expected: usize },
     #[error(
-        "the row can also be read as two rows, of which the second pays {0:?}; restore the line \
-         end or remove stray quotes, and give every row all its cells. If it is one row, enclose \
-         that cell in quotes"
+        "the row can also be read {repaired}, but as written it pays {written}. {READING_ADVICE}"
     )]
-    JoinedRows(String),
+    TwoReadings { written: String, repaired: String },
+    #[error(
+        "the row can also be read {repair}, and then pays the member {:?}. {READING_ADVICE}",
+        payee.as_str()
+    )]
+    OtherPayeeReading { repair: String, payee: Label },
+    #[error("a row has at most {max_count} cells of several lines")]
+    TooManyMultilineCells { max_count: usize },
+    #[error("it is a totals row, and no transfer; delete it, or move it above the header")]
+    TotalsRow,
+    #[error(
+        "it is a second header, as in two concatenated files; delete it, or import each file alone"
+    )]
+    SecondHeader,
+    #[error(
+        "the row with {0:?} is no transfer, since it lacks two of an id, a payee and an amount; \
+         delete units, totals and other text below the header"
+    )]
+    TextRow(String),
+    #[error(
+        "the header continues with numbers and has no line end, so the file may have lost its line \
+         ends; `curl -d` removes them, and `curl --data-binary` does not"
+    )]
+    MissingLineEnds,
     #[error(
         "the row has no cell for the unknown column {0:?}, so the header may contain a transfer; \
          end the header after its last column"
     )]
     AbsentUnknownColumn(String),
     #[error(
-        "the title {0:?} may state a scale, another currency, a later date or that the rows are \
-         not to be paid, and a title is not obeyed; delete it if the rows are to be paid now as written"
+        "the title {0:?} may state another currency or that the rows are not to be paid, and a \
+         title is not obeyed; delete it if the rows are to be paid now as written"
     )]
     InstructionInTitle(String),
+    #[error(
+        "the title {0:?} may state a scale or a unit of the amounts, and a title is not obeyed; \
+         if they are in major units, write only the ISO code of the currency, or delete the title"
+    )]
+    ScaleInTitle(String),
+    #[error(
+        "the title {0:?} has a future date, and a title is not obeyed; if the rows are to be paid \
+         now, delete the title or name its label in --ignore-column"
+    )]
+    FutureDateInTitle(String),
     #[error(
         "the title states a total of {stated}, but the total of the rows is {actual}; look for \
          missing rows. If that number is no total, delete the title or name its label in \

@@ -32,6 +32,6 @@ pub use number::{DecimalSeparator, NumberError};
 pub use options::{Encoding, ImportOptions};
 pub use payment_file::{FileFormat, MAX_FILE_TRANSFER_COUNT, PaymentFile};
 pub use submission::{Submission, SubmissionError};
-pub(crate) use text_id::is_digits;
 pub use text_id::parse_text_id;
+pub(crate) use words::is_digits;
 pub use written_id::WrittenId;

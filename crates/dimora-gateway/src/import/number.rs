@@ -10,6 +10,7 @@ use dimora_types::{Amount, Currency};
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}'];
 /// A control sum adds amounts of any currency, and no ISO 4217 currency has more decimals than this.
 const SUM_DECIMAL_COUNT: u32 = 4;
+pub const SUM_UNITS_PER_ONE: u128 = 10u128.pow(SUM_DECIMAL_COUNT);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DecimalSeparator {
@@ -49,9 +50,21 @@ pub fn convert_to_sum_units(amount: Amount, currency: Currency) -> u128 {
 
 /// Formats a sum of [`convert_to_sum_units`] as a normalized number.
 pub fn format_sum(sum: u128) -> String {
-    let (scale, width) = (10u128.pow(SUM_DECIMAL_COUNT), SUM_DECIMAL_COUNT as usize);
-    let text = format!("{}.{:0width$}", sum / scale, sum % scale);
+    let width = SUM_DECIMAL_COUNT as usize;
+    let text = format!(
+        "{}.{:0width$}",
+        sum / SUM_UNITS_PER_ONE,
+        sum % SUM_UNITS_PER_ONE
+    );
     text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+/// The inverse of [`format_sum`]. Returns `None` if no sum has that many digits.
+pub fn parse_sum(number: &str) -> Option<u128> {
+    let (integer, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let width = SUM_DECIMAL_COUNT as usize;
+    let digits = (fraction.len() <= width).then(|| format!("{integer}{fraction:0<width$}"));
+    digits?.parse().ok()
 }
 
 /// Normalizes an `xs:decimal`, which has a decimal point and no grouping.

@@ -12,6 +12,7 @@ use super::instruction::{check_formula_wrapper, derive_text_id};
 use super::number::{DecimalSeparator, NumberError, normalize_cell_number};
 use super::units::strip_currency_unit;
 use super::unset_id::check_assigned;
+use super::words::is_digits;
 
 const QUOTES: [char; 7] = ['\'', '"', '‘', '’', '“', '”', '„'];
 
@@ -72,10 +73,6 @@ fn check_characters(text: &str) -> Result<(), Problem> {
     };
     let text = text.to_owned();
     Err(Problem::AlteredText { text, cause })
-}
-
-pub(crate) fn is_digits(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 fn is_rounded(text: &str) -> bool {

@@ -25,19 +25,19 @@ const CURRENCY_SYMBOLS: [(&str, &str); 41] = [
     ("nt$", "TWD"),
     ("r$", "BRL"),
     ("kr", "SEK NOK DKK ISK"),
-    ("kr.", "SEK NOK DKK ISK"),
-    ("fr.", "CHF"),
-    ("sfr.", "CHF"),
+    ("fr", "CHF"),
+    ("sfr", "CHF"),
     ("zł", "PLN"),
     ("kč", "CZK"),
     ("ft", "HUF"),
     ("lei", "RON"),
-    ("лв.", "BGN"),
+    ("лв", "BGN"),
     ("₺", "TRY"),
     ("tl", "TRY"),
     ("₽", "RUB"),
     ("₴", "UAH"),
     ("₹", "INR"),
+    ("rs", "INR PKR LKR NPR MUR"),
     ("₩", "KRW"),
     ("₪", "ILS"),
     ("฿", "THB"),
@@ -48,6 +48,7 @@ const CURRENCY_SYMBOLS: [(&str, &str); 41] = [
     ("rm", "MYR"),
     ("rp", "IDR"),
 ];
+pub const DASHES: [char; 3] = ['-', '–', '—'];
 /// Words by which a title states that the amounts are not in major units.
 pub const SCALE_WORDS: &str = "thousand thousands million millions cent cents pence minor 000s \
     x100 x1000 teur keur meur tausend tsd millionen mio milliers centimes millones migliaia \
@@ -69,23 +70,42 @@ pub const CURRENCY_NAMES: [(&str, &str); 6] = [
 /// Returns `text` without the code or symbol of any currency before or after its number.
 pub fn strip_currency_unit(text: &str) -> &str {
     let (number, unit) = split_unit(text);
-    let symbol = unit.to_lowercase();
-    let is_currency = Currency::find_ignoring_case(unit).is_some()
-        || CURRENCY_SYMBOLS.iter().any(|(other, _)| *other == symbol);
+    let is_currency =
+        Currency::find_ignoring_case(unit).is_some() || find_symbol_codes(unit).is_some();
     if is_currency { number } else { text }
 }
 
 /// Returns true if `unit` is the code or a symbol of `currency`.
 pub fn is_currency_unit(unit: &str, currency: Currency) -> bool {
-    let symbol = unit.to_lowercase();
     unit.parse() == Ok(currency)
-        || (CURRENCY_SYMBOLS.iter())
-            .any(|(other, codes)| *other == symbol && codes.contains(currency.as_str()))
+        || find_symbol_codes(unit).is_some_and(|codes| codes.contains(currency.as_str()))
 }
 
 /// Returns the number, and the word or symbol before or after it, which may be empty.
 pub fn split_unit(cell: &str) -> (&str, &str) {
-    let is_unit = |it: char| !it.is_ascii_digit() && !it.is_whitespace() && !"+-.,()".contains(it);
+    let (number, unit) = split_outer_unit(cell);
+    (strip_dash(number), unit)
+}
+
+/// A dash after a mark stands for no decimals, as in `1250.-`, `1.250,--`, `1250:-` and `1250/-`.
+/// A point or a comma stays, since it shows which of them groups the digits.
+fn strip_dash(number: &str) -> &str {
+    let start = number.trim_end_matches(DASHES);
+    match start.strip_suffix(['.', ',', ':', '/']) {
+        Some(digits) if start != number && digits.ends_with(|it: char| it.is_ascii_digit()) => {
+            start.trim_end_matches([':', '/'])
+        }
+        _ => number,
+    }
+}
+
+fn split_outer_unit(cell: &str) -> (&str, &str) {
+    let is_unit = |it: char| {
+        !it.is_ascii_digit()
+            && !it.is_whitespace()
+            && !"+.,()".contains(it)
+            && !DASHES.contains(&it)
+    };
     if !cell.contains(|it: char| it.is_ascii_digit()) {
         return (cell, "");
     }
@@ -122,4 +142,30 @@ pub fn is_amount_unit(word: &str) -> bool {
 /// Returns true if a word of `text` is a code such as `GBp`.
 pub fn has_minor_unit_code(text: &str) -> bool {
     (text.split(|it: char| !it.is_alphabetic())).any(Currency::is_minor_unit_code)
+}
+
+/// An abbreviation may end in a point, as in `kr.`.
+fn find_symbol_codes(unit: &str) -> Option<&'static str> {
+    let symbol = unit.to_lowercase();
+    let abbreviation = symbol
+        .strip_suffix('.')
+        .filter(|it| it.len() > 1 && it.chars().all(char::is_alphabetic));
+    let symbol = abbreviation.unwrap_or(&symbol);
+    let entry = CURRENCY_SYMBOLS.iter().find(|(other, _)| *other == symbol);
+    entry.map(|(_, codes)| *codes)
+}
+
+/// Returns true if `word` is the code, a symbol or a name of a currency.
+pub fn is_currency_word(word: &str) -> bool {
+    let lowercase = word.to_lowercase();
+    let is_plain_word = is_listed(WORDS_LIKE_CODES, &lowercase) && word != word.to_uppercase();
+    (Currency::find_ignoring_case(word).is_some() && !is_plain_word)
+        || find_symbol_codes(word).is_some()
+        || (CURRENCY_NAMES.iter()).any(|(names, _)| is_listed(names, &lowercase))
+}
+
+/// Returns true if `unit` is also an ordinary word or abbreviation, such as `TOP` or `Ft`.
+pub fn is_word_like_unit(unit: &str) -> bool {
+    is_listed(WORDS_LIKE_CODES, &unit.to_lowercase())
+        || (unit.chars().all(char::is_alphabetic) && find_symbol_codes(unit).is_some())
 }

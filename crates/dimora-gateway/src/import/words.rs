@@ -23,3 +23,7 @@ pub fn split_words(text: &str) -> Vec<String> {
     let words = words.filter(|word| !word.is_empty());
     words.map(str::to_owned).collect()
 }
+
+pub fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}

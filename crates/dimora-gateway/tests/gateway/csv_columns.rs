@@ -112,37 +112,6 @@ fn two_phase_and_linked_flags_must_be_false() {
 }
 
 #[test]
-fn title_that_states_another_unit_is_refused() {
-    let import = |title| {
-        let input = format!("{title}\nid,payee,amount\nA,bank-2,7.00\n");
-        import_with_options(input, &build_euro_options()).map_err(|error| error.to_string())
-    };
-    for title in [
-        "Currency: USD",
-        "Amounts in thousands",
-        "Zahlungen (TEUR)",
-        "Value date: 2999-01-01",
-        "Execute on 30 June 2999.",
-        "Amounts in US dollars",
-        "Amounts in $",
-        "Amounts in minor units",
-        "Beträge in Cent",
-        "Currency: TRY",
-        "Amounts in kEUR",
-        "Budget (€m)",
-        "DRAFT - do not pay!",
-        "Incoming payments",
-    ] {
-        assert!(import(title).unwrap_err().starts_with("row 1: the title"));
-    }
-    for title in ["Payments in EUR, January", "All payments in euros (€)"] {
-        import(title).unwrap();
-    }
-    let input = "Currency: USD\nid,payee,amount,currency\nA,bank-2,7.00,\n";
-    import_with_options(input, &build_euro_options()).unwrap_err();
-}
-
-#[test]
 fn currency_symbol_must_fit_the_currency() {
     let build = |amount, currency| format!("id;payee;amount;currency\nA;b;{amount};{currency}\n");
     for (amount, currency) in [
@@ -224,152 +193,6 @@ fn column_name_distinguishes_a_status_from_an_address_or_a_category() {
     );
     for (name, cell) in [("Billing State", "Ohio"), ("Category", "Training")] {
         assert_eq!(import_file(build(name, cell)).len(), 1);
-    }
-}
-
-#[test]
-fn title_is_compared_with_the_row_currency_and_may_state_a_period() {
-    let build = |title| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\n");
-    for title in [
-        "All amounts in USD",
-        "Currency USD",
-        "Currency: GBP (base EUR)",
-        "Period 2099-01-01 to 2099-01-31",
-        "Moved from 2020-01-01 to 2099-01-31",
-    ] {
-        assert_refused(build(title), "a title is not obeyed");
-    }
-    for title in [
-        "Payments in USD and EUR",
-        "CITY MALL LTD",
-        "Period: 2020-01-01 to 2099-01-31",
-    ] {
-        assert_eq!(import_file(build(title)).len(), 1);
-    }
-}
-
-fn build_titled_file(title: &str) -> String {
-    format!("\"{title}\"\nid,payee,amount,currency\nA,b,7.00,EUR\n")
-}
-
-#[test]
-fn title_with_a_date_that_is_future_in_every_order_is_refused() {
-    let import = |title: &str| import_in_euros(&build_titled_file(title));
-    let year = jiff::Zoned::now().in_tz("UTC").unwrap().year();
-    let fill_year = |title: &str, year: i16| {
-        (title.replace("YYYY", &year.to_string())).replace("YY", &format!("{:02}", year % 100))
-    };
-    for title in [
-        "Execution date: 03/04/YYYY",
-        "Value date 2/15/YY",
-        "Value date 15-Feb-YY",
-        "Value date 15 Feb YY",
-        "Value date 15.02.YY",
-        "Value date 15-02-YY",
-        "Payment run\n15.02.YYYY",
-        "Execution date:\u{a0}YYYY-02-15",
-        "Execution date\tYYYY-02-15",
-        "Execution date=YYYY-02-15",
-        "Execution date 15  February YYYY",
-    ] {
-        let error = import(&fill_year(title, year + 1)).expect_err(title);
-        assert!(error.contains("a title is not obeyed"), "{title}: {error}");
-        import(&fill_year(title, year - 1)).expect(title);
-    }
-    for title in [
-        "Period 01/02/20 - 12/31/YY",
-        "Period 01/02/2020 to 03/04/YYYY",
-        "Sort code 20-11-68",
-        "Version 1.2.67",
-    ] {
-        import(&fill_year(title, year + 1)).expect(title);
-    }
-}
-
-#[test]
-fn title_with_numbers_that_resemble_a_short_date_is_accepted() {
-    let year = (jiff::Zoned::now().in_tz("UTC").unwrap().year() + 1) % 100;
-    let import = |title: &str| {
-        let title = title.replace("YY", &year.to_string());
-        import_in_euros(&format!("{title}\nid,payee,amount\nA,b,7.00\n"))
-    };
-    for title in [
-        "Payment run 8 Jun (YY payments)",
-        "Batch 12 Jun YY, 2020",
-        "Sort code 20-06-YY",
-        "Sort code,11-06-YY",
-    ] {
-        import(title).expect(title);
-    }
-    for title in [
-        "Value date,15 Jun YY",
-        "Execution,15-06-YY",
-        "Payment run 15.06.YY",
-        "Payment run 15-Jun-YY",
-    ] {
-        let error = import(title).expect_err(title);
-        assert!(error.contains("a title is not obeyed"), "{title}: {error}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the future date is not compared")]
-fn short_future_date_without_a_label_is_refused() {
-    let year = (jiff::Zoned::now().in_tz("UTC").unwrap().year() + 1) % 100;
-    let file = build_titled_file(&format!("Payment run 15 Jun {year}"));
-    import_in_euros(&file).expect_err("the future date is not compared");
-}
-
-#[test]
-#[should_panic(expected = "a title is not obeyed")]
-fn title_with_a_version_that_resembles_a_future_date_is_accepted() {
-    let year = (jiff::Zoned::now().in_tz("UTC").unwrap().year() + 1) % 100;
-    let file = format!("Export version 4.2.{year}\nid,payee,amount\nA,b,7.00\n");
-    import_in_euros(&file).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "a title is not obeyed")]
-fn title_with_an_initial_that_resembles_a_scale_is_accepted() {
-    import_in_euros("Prepared by M (EUR)\nid,payee,amount\nA,b,7.00\n").unwrap();
-}
-
-#[test]
-fn identifier_beside_the_currency_of_a_total_is_not_compared() {
-    let build_file = |title: &str| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\n");
-    for title in [
-        "Total for account 12345678 (EUR): AMOUNT.00",
-        "Total payments 20270108 (EUR),AMOUNT.00",
-        "Total for batch 4711 EUR AMOUNT.00",
-        "Grand total AMOUNT.00 EUR (limit 50000 EUR)",
-        "Grand total AMOUNT EUR",
-    ] {
-        assert_eq!(
-            import_file(build_file(&title.replace("AMOUNT", "7"))).len(),
-            1
-        );
-        assert_refused(build_file(&title.replace("AMOUNT", "8")), "a total of 8");
-    }
-    for title in ["Total for batch 4711 (EUR): 7", "Total batch 4711 EUR 7"] {
-        assert_eq!(import_file(build_file(title)).len(), 1, "{title}");
-    }
-    assert_refused(build_file("Grand total EUR 8,50"), "a total of 8");
-}
-
-#[test]
-fn title_with_a_scale_beside_its_currency_is_refused() {
-    for title in [
-        "Amounts in EUR k",
-        "Amounts in EUR m.",
-        "Amounts in M EUR for May",
-        "Payroll (€ k) for May",
-        "Payroll EUR (M)",
-        "Amounts in €bn",
-    ] {
-        assert_refused(build_titled_file(title), "a title is not obeyed");
-    }
-    for title in ["Payroll EUR M. Smith", "EUR M&A fees", "H & M EUR account"] {
-        assert_eq!(import_file(build_titled_file(title)).len(), 1, "{title}");
     }
 }
 
@@ -463,13 +286,6 @@ fn clause_or_value_that_contradicts_its_row_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "a row was paid against its note")]
-fn row_is_refused_for_any_note_that_withholds_it() {
-    let result = import_in_euros(&build_file("Note", "already paid by cheque"));
-    assert!(result.is_err(), "a row was paid against its note");
-}
-
-#[test]
 fn ordinary_text_around_the_rows_refuses_nothing() {
     let rows = "id,payee,amount,currency\nA,b,7.00,EUR\n";
     for input in [
@@ -531,4 +347,36 @@ fn code_of_a_minor_unit_is_not_read_as_its_currency() {
         }
         import("GBp").expect_err(&template);
     }
+}
+
+#[test]
+fn dash_stands_for_the_decimals_of_a_whole_amount() {
+    let build = |amount, currency| format!("id;payee;currency;amount\nA;b;{currency};{amount}\n");
+    for (amount, currency) in [
+        ("1250.-", "CHF"),
+        ("Fr. 1'250.–", "CHF"),
+        ("1,250.--", "CHF"),
+        ("1.250,-", "EUR"),
+        ("1.250,- €", "EUR"),
+        ("1 250:-", "SEK"),
+        ("Rs.1250", "INR"),
+        ("Rs 1250/-", "INR"),
+    ] {
+        assert_eq!(
+            import_file(build(amount, currency))[0].amount.0,
+            125_000,
+            "{amount}"
+        );
+    }
+    assert_eq!(import_file(build("1250.-", "CHF").trim_end()).len(), 1);
+    for amount in ["1250-", "1250.00-", "12.50.-", "-1250.-", "–1250", ".-"] {
+        assert_refused(build(amount, "CHF"), "is not a positive decimal");
+    }
+    assert_refused(build("1.250:-", "SEK"), "ambiguous");
+}
+
+#[test]
+fn iso_date_may_have_a_time_of_the_twelve_hour_clock() {
+    let import = |cell| import_file(build_file("date", cell))[0].dates;
+    assert_eq!(import("2021-01-09 11:10 PM"), import("2021-01-09T23:10"));
 }

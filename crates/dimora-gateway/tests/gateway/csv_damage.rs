@@ -1,6 +1,6 @@
 //! A damaged row is never read as another payment.
 
-use dimora_gateway::import::{ImportOptions, derive_text_id};
+use dimora_gateway::import::derive_text_id;
 
 use crate::support::*;
 
@@ -189,22 +189,6 @@ fn localized_subtotal_row_is_refused() {
 }
 
 #[test]
-fn control_totals_in_a_title_must_match_the_rows() {
-    let build =
-        |title| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\nB,b,1200.50,EUR\n");
-    for title in ["Number of payments:,3,,", "Control total: 1300.50 EUR"] {
-        assert_refused(build(title), "the total of the rows is");
-    }
-    for title in [
-        "Number of payments: 2",
-        "Total amount,\"1,207.50\"",
-        "Total amount: 1,207.50",
-    ] {
-        assert_eq!(import_file(build(title)).len(), 2);
-    }
-}
-
-#[test]
 fn stray_quotes_do_not_merge_rows_or_cells() {
     for input in [
         "id,payee,amount,currency,reference\nA,b,10.00,EUR,\"\nB,c,9000.00,EUR,\"\n",
@@ -250,17 +234,6 @@ fn short_row_is_refused_if_a_missing_cell_could_change_its_payment() {
     }
 }
 
-/// The row is also what the reference `Inv,4711`, an amount of 1250 and an omitted invoice number look like.
-#[test]
-#[should_panic(expected = "a shifted row with as many cells as the header was paid")]
-fn whole_amount_between_text_and_a_number_column_is_refused() {
-    let result = import_in_euros("id,payee,reference,amount,invoice no\nA,b,Inv,4711,1250\n");
-    assert!(
-        result.is_err(),
-        "a shifted row with as many cells as the header was paid"
-    );
-}
-
 #[test]
 fn amount_with_two_readings_is_refused() {
     let build =
@@ -292,62 +265,10 @@ fn amount_with_two_readings_is_refused() {
 }
 
 #[test]
-fn control_total_is_compared_in_any_spelling_or_refused() {
-    let rows = |count| (0..count).map(|index| format!("R{index},b,12.50,EUR\n"));
-    for (delimiter, title) in [
-        (",", "Number of payments,\"1,200\""),
-        (",", "Number of payments: 1,200"),
-        (";", "Number of payments;1.200"),
-        (",", "Number of payments 1200"),
-        (",", "# Number of payments: 1200"),
-        (",", "Payroll - Total number of payments: 1200"),
-        (",", "Total: 1200 payments"),
-        (",", "Control total [EUR]: 15000.00"),
-        (",", "Total amount,15000.00,2021-01-08"),
-        (";", "Gesamtbetrag: 15000,00 Euro"),
-        (";", "Number of payments: 1200, Control total: 15000,00"),
-        (",", "Control total: 15,000.00"),
-        (";", "Control total;15000.00;EUR"),
-        (";", "Total amount (EUR);15.000,00"),
-        (";", "Total;€15 000"),
-        (",", "Control total,EUR,15000.00"),
-        (",", "Number of payments,1200,Control total,15000.00"),
-    ] {
-        let build = |count| {
-            let table = "id,payee,amount,currency\n".to_owned() + &rows(count).collect::<String>();
-            format!("{title}\n{}", table.replace(',', delimiter))
-        };
-        assert_eq!(import_file(build(1200)).len(), 1200, "{title}");
-        assert_refused(build(700), "the total of the rows is");
-    }
-    let build = |title| format!("{title}\nid,payee,amount,currency\nA,b,7.00,EUR\nB,b,8,JPY\n");
-    for title in [
-        "Number of payments: two",
-        "Number of payments,Control total\n2,15",
-    ] {
-        assert_refused(build(title), "is not a number");
-    }
-    assert_refused(
-        build("Control total: 9.00 EUR"),
-        "the total of the rows is 7",
-    );
-    for title in [
-        "Control total: 7.00 EUR\nControl total: 8 JPY",
-        "Control total: 15",
-        "Total amount by supplier",
-        "Total: see below",
-        "Summe Januar 2027",
-        "Payment run,January,2027,",
-    ] {
-        assert_eq!(import_file(build(title)).len(), 2, "{title}");
-    }
-}
-
-#[test]
 fn row_that_may_mean_another_payment_is_refused() {
     let cases = [
         ("note", "A,b,050,EUR,", "padded with zeros"),
-        ("note", "Total EUR,b,3.00,EUR,", "labels a totals row"),
+        ("note", "Total EUR,b,3.00,EUR,", "totals row"),
         (
             "value date",
             "A,b,1.00,EUR,2021-01-09T15:00[America/New_York]",
@@ -370,85 +291,7 @@ fn row_that_may_mean_another_payment_is_refused() {
 }
 
 #[test]
-fn every_number_after_a_total_label_is_compared() {
-    let build = |title: &str, delimiter| {
-        let rows = (0..7).map(|index| format!("R{index},b,200.00,EUR,\n"));
-        let table = "id,payee,amount,currency,note\n".to_owned() + &rows.collect::<String>();
-        format!("{title}\n{}", table.replace(',', delimiter))
-    };
-    for (delimiter, title, right, wrong) in [
-        (",", "Total,7,{}", "1400.00", "12.00"),
-        (";", "Total;7;{}", "1400", "12"),
-        (";", "Total;7;{} EUR", "1.400,00", "12,00"),
-        (",", "Number of payments,7,{}", "1400.00", "1400.01"),
-        (",", "Grand total: {}", "1,400.00", "2,400.00"),
-        (";", "Grand total: {} €", "1 400,00", "1 500,00"),
-        (",", "Total January 2021,{}", "1400.00", "1600.00"),
-        (",", "Total Q1,{}", "1400.00", "1600.00"),
-        (",", "BatchTotal,{}", "1400.00", "1600.00"),
-        (";", "Grand total;{}", "1400", "1500"),
-        (",", "Total rows: {}", "7", "8"),
-        (",", "Total rows: {}", "7", "2000"),
-        (",", "Total rows: {}", "7", "2021"),
-        (",", "Total rows,{}", "7", "2000"),
-        (",", "Grand total {} EUR", "1400", "2000"),
-        (",", "Grand total €{}", "1400", "1401"),
-        (";", "Grand total EUR {}.", "1,400", "2,400"),
-        (";", "Total Q1;{} EUR", "1400", "1401"),
-        (",", "Total: {} EUR.", "1400.00", "7"),
-        (",", "Total: {} (7 payments)", "1400.00", "60.00"),
-        (",", "Total: {} (7 payments)", "1400", "60"),
-        (",", "Total: EUR {} (7 payments)", "1,400.00", "2,400.00"),
-        (";", "Total: {} in 7 payments", "1,400.00", "2,400.00"),
-        (";", "Sum of all payments {}", "1.400,00", "1.460,00"),
-    ] {
-        let [right, wrong] = [right, wrong].map(|it| build(&title.replace("{}", it), delimiter));
-        assert_eq!(import_file(&right).len(), 7, "{right}");
-        assert_refused(wrong, "the total of the rows is");
-    }
-    for title in [
-        "Batch;4711",
-        "Total Bank A;400.00\nTotal Bank B;1000.00\nTotal;1400.00",
-        "Account: 12345678",
-        "Period;01.27",
-        "Payroll 12.26",
-        "Export 09.01.2021 10.30",
-        "Created;09.01.2021;10:30:15.25",
-        "Format version 1.10",
-        "Total Energies;2021",
-        "Total payments 2021 EUR",
-        "Total Q1 600 EUR",
-        "Total batch 4711",
-        "Grand total 1 400 EUR",
-        "Total;7;Batch;17",
-        "Control total;1400.00;20210108",
-    ] {
-        assert_eq!(import_file(build(title, ";")).len(), 7, "{title}");
-    }
-    let input = build("Total assets: 50000.00 EUR", ";");
-    assert_refused(&input, "--ignore-column");
-    let mut options = build_euro_options();
-    options.ignored_columns.push("total assets".to_owned());
-    assert_eq!(import_with_options(input, &options).unwrap().len(), 7);
-}
-
-#[test]
-fn ordinary_title_or_row_is_not_taken_for_damage() {
-    for title in [
-        "Available balance: 50000.00 EUR",
-        "Exchange rate: 1.08",
-        "Version: 2.10",
-        "Payroll: 2026.12",
-        "Fees: 0.00",
-        "Total bank-2,100.00\nTotal bank-3,1150.50\nTotal,1250.50",
-        "Total pages: 1",
-        "Error count: 0",
-        "TotalEnergies SE,542051180",
-        "Total: EUR 1,250.50 (2 payments)",
-    ] {
-        let table = "id,payee,amount,currency\nA,bank-2,100.00,EUR\nB,bank-3,1150.50,EUR\n";
-        assert_eq!(import_file(format!("{title}\n{table}")).len(), 2, "{title}");
-    }
+fn ordinary_row_is_not_taken_for_damage() {
     for input in [
         "id,payee,amount,currency\n7/01/2027,bank-2,100.00,EUR\n",
         "id,payee,currency,reference,amount,note\nC1,bank-2,EUR,Rent,500,PO 4711\n",
@@ -457,30 +300,6 @@ fn ordinary_title_or_row_is_not_taken_for_damage() {
     ] {
         assert_eq!(import_file(input).len(), 1, "{input}");
     }
-}
-
-/// It has the form of `Available balance: 12.00`.
-#[test]
-#[should_panic(expected = "a file was paid against its total")]
-fn total_after_an_unknown_label_is_compared() {
-    let result = import_in_euros("Totaal: 12.00\nid,payee,amount\nA,b,7.00\n");
-    assert!(result.is_err(), "a file was paid against its total");
-}
-
-/// It has the form of `Batch: 2`.
-#[test]
-#[should_panic(expected = "a file was paid against its count")]
-fn count_after_an_unknown_label_is_compared() {
-    let result = import_in_euros("Aantal: 2\nid,payee,amount\nA,b,7.00\n");
-    assert!(result.is_err(), "a file was paid against its count");
-}
-
-/// It has the form of a subtotal.
-#[test]
-#[should_panic(expected = "a file was paid against a lower total")]
-fn lower_total_after_a_phrase_is_compared() {
-    let result = import_in_euros("Sum of all payments 5.00\nid,payee,amount\nA,b,7.00\n");
-    assert!(result.is_err(), "a file was paid against a lower total");
 }
 
 #[test]
@@ -500,36 +319,6 @@ fn transfer_in_or_above_the_header_is_refused() {
 }
 
 #[test]
-fn totals_row_above_the_header_is_a_title_if_it_has_the_sum_and_no_payee() {
-    let build =
-        |title: &str| format!("{title}\nid,payee,amount,currency\nA,b,10.00,EUR\nB,b,20.00,EUR\n");
-    for title in [
-        "Grand total,EUR,{}",
-        "Grand total,,{},EUR",
-        "Batch total,,{},EUR",
-        "Grand total,,{} EUR,EUR",
-        "Grand total,,€{},EUR",
-        "Total,EUR,{}",
-        "Totaal,EUR,{}",
-    ] {
-        for options in [ImportOptions::default(), build_euro_options()] {
-            let import =
-                |amount| import_with_options(build(&title.replace("{}", amount)), &options);
-            assert_eq!(import("30.00").unwrap().len(), 2, "{title}");
-            for amount in ["20.00", "40.00"] {
-                assert!(import(amount).is_err(), "{title}: {amount}");
-            }
-        }
-    }
-    assert_refused(build("Grand total,USD,30.00"), "USD");
-    assert_refused(build("Grand total,,30.00 USD,EUR"), "USD");
-    assert_refused(build("Grand total,,30.00 EUR,USD"), "USD");
-    for row in ["C,EUR,30.00", "C,,30.00,EUR", "Grand total,b,30.00,EUR"] {
-        assert_refused(build(row), "above the header");
-    }
-}
-
-#[test]
 fn two_line_cell_may_precede_a_text_and_a_number() {
     let import =
         |row: &str| import_in_euros(&format!("id,payee,amount,address,city,postcode\n{row}\n"));
@@ -543,106 +332,6 @@ fn two_line_cell_may_precede_a_text_and_a_number() {
     ] {
         assert!(import(row).unwrap_err().contains("quote"), "{row}");
     }
-}
-
-/// The line `Springfield, IL, 62704` is also a transfer with an id, a payee and an amount.
-#[test]
-#[should_panic(expected = "a correct address is refused")]
-fn quoted_line_that_resembles_a_transfer_is_accepted() {
-    let input = "id,payee,amount,address\nA1,b,10.00,\"Main St 1\nSpringfield, IL, 62704\"\n";
-    import_in_euros(input).expect("a correct address is refused");
-}
-
-#[test]
-fn total_whose_label_has_a_number_or_a_dash_is_accepted() {
-    let import = |title: &str| import_in_euros(&format!("{title}\nid,payee,amount\nA,b,30.00\n"));
-    for title in [
-        "Total 2026,{}",
-        "Total 2026: {} EUR",
-        "Total amount 2026,{}",
-        "Total amount (1 payment),{}",
-        "Total amount - {}",
-        "Total amount – EUR {}",
-        "Total amount: {}.",
-    ] {
-        import(&title.replace("{}", "30.00")).expect(title);
-        for amount in ["20.00", "40.00"] {
-            let error = import(&title.replace("{}", amount)).unwrap_err();
-            assert!(error.contains("the total of the rows"), "{title}: {error}");
-        }
-    }
-    for title in [
-        "Total 2026",
-        "Total,2026,30.00",
-        "Total 2,30.00",
-        "Total amount (2 payments),30.00",
-        "Total amount (1 payment)",
-        "Total amount -30.00",
-        "Total amount: - 30.00",
-    ] {
-        assert!(import(title).is_err(), "{title}");
-    }
-}
-
-#[test]
-fn short_rows_that_have_lost_their_line_end_are_refused() {
-    for input in [
-        "id,payee,currency,amount,reference,note,address\n1,b,EUR,102,b,EUR,20\n",
-        "id,payee,amount,reference,invoice no\n1,b,10.52,b,20\n",
-        "id,payee,amount,reference,invoice no\n1,2,10.52,2,20\n",
-        "id;payee;amount;reference;note;address\nA;b;10,00;RentB;b;20,00\n",
-        "id,payee,amount,address,city,postcode\nA,b,10.00,\"Main St 1\nB\",b,9000.00\n",
-    ] {
-        let error = import_in_euros(input).unwrap_err();
-        assert!(error.contains("two rows"), "{input}: {error}");
-    }
-    for input in [
-        "id,payee,amount,reference,invoice no\n1,b,102,\"b\",20\n",
-        "id,payee,amount,reference,invoice no\n1,b,102,Rent,20\n",
-        "id,payee,amount,currency,reference,invoice no\n1,b,102,EUR,b,20\n",
-        "id,payee,amount,reference,invoice no,currency\n1,b,102,b,20,EUR\n",
-    ] {
-        assert!(import_in_euros(input).unwrap()[0].contains("|102.00 EUR|"));
-    }
-}
-
-#[test]
-fn second_payee_in_a_name_column_is_refused_if_another_row_is_short() {
-    let import = |rows: [&str; 2]| {
-        let header = "id,payee,amount,reference,payee name,invoice no";
-        import_in_euros(&format!("{header}\n{}\n", rows.join("\n")))
-    };
-    let (joined_row, short_row) = ("A,b,10.00,RentB,b,20.00", "C,b,5.00");
-    for (rows, number) in [([joined_row, short_row], 2), ([short_row, joined_row], 3)] {
-        let error = import(rows).unwrap_err();
-        let expected = format!("row {number}: the row can also be read as two rows");
-        assert!(error.contains(&expected), "{error}");
-    }
-    for rows in [
-        [joined_row, "C,b,5.00,,,"],
-        ["A,b,10.00,Rent,\"b\",4711", short_row],
-    ] {
-        assert_eq!(import(rows).unwrap().len(), 2);
-    }
-}
-
-/// The rows `1,b,10` and `2,b,20` without their line end are also an ordinary row of this file,
-/// which has no other short row.
-#[test]
-#[should_panic(expected = "two short rows were read as one")]
-fn joined_rows_whose_second_payee_is_in_a_name_column_are_refused() {
-    let input = "id,payee,amount,payee name,invoice no\n1,b,102,b,20\n";
-    assert!(
-        import_in_euros(input).is_err(),
-        "two short rows were read as one"
-    );
-}
-
-/// The row is also `1,2,10.0` and `0,2,4100` without their line end.
-#[test]
-#[should_panic(expected = "the row can also be read as two rows")]
-fn row_whose_numeric_reference_equals_a_member_id_is_accepted() {
-    import_in_euros("id,payee,amount,reference,cost centre\n1,2,10.00,2,4100\n").unwrap();
 }
 
 #[test]
@@ -691,4 +380,29 @@ fn unquoted_id_in_the_short_date_format_of_a_spreadsheet_is_refused() {
     for id in ["27-01-05", "27/13/05", "1.2.27", "2027/01/05", "01/01.27"] {
         assert_eq!(import_file(build(id)).len(), 1, "{id}");
     }
+}
+
+/// The line `Springfield, IL, 62704` also has an id, a payee and an amount.
+#[test]
+fn quoted_line_that_resembles_a_transfer_is_accepted() {
+    let import = |line: &str| {
+        import_in_euros(&format!(
+            "id,payee,amount,address\nA1,b,10.00,\"Main St 1\n{line}\"\n"
+        ))
+    };
+    import("Springfield, IL, 62704").unwrap();
+    for line in ["B1,c,62704", "B1, b, 62704", "B1, c, 9000.00"] {
+        assert!(import(line).unwrap_err().contains("quote"), "{line}");
+    }
+}
+
+#[test]
+fn row_with_too_many_cells_of_several_lines_is_refused() {
+    let build = |count| {
+        let columns = ",note".repeat(count);
+        let cells = ",\"a\nb\"".repeat(count);
+        format!("id,payee,amount,currency{columns}\nA,b,7.00,EUR{cells}\n")
+    };
+    assert_eq!(import_file(build(64)).len(), 1);
+    assert_refused(build(65), "at most 64 cells of several lines");
 }

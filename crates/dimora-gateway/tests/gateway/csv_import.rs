@@ -114,7 +114,13 @@ fn invalid_row_is_refused_with_its_number_and_cause() {
             "1.23457E+15,b,1,EUR,",
             "id: \"1.23457E+15\" is a number that a spreadsheet has rounded",
         ),
-        ("Total,,5,,", "payee: the value is missing"),
+        ("x,,5,,", "payee: the value is missing"),
+        ("Total,,5,,", "it is a totals row"),
+        (",Total,5", "it is a totals row"),
+        ("```", "the row with \"```\" is no transfer"),
+        (",,(EUR),ISO,", "the row with \"(EUR)\" is no transfer"),
+        (HEADER, "it is a second header"),
+        ("\u{feff}ID,Payee,Amount\n", "it is a second header"),
         ("x,b,1,,", "currency: the value is missing"),
         ("x,b,1,EUX,", "currency: \"EUX\" is not"),
         (
@@ -155,6 +161,10 @@ fn invalid_row_is_refused_with_its_number_and_cause() {
 fn invalid_file_is_refused() {
     assert_refused("", "no transfers");
     assert_refused(HEADER, "no transfers");
+    assert_refused(HEADER.trim_end(), "no transfers");
+    for input in [CLEAN_FILE, "id,payee,amount,currency\nA,b,7.00,EUR\n"] {
+        assert_refused(input.replace('\n', ""), "lost its line ends");
+    }
     assert_refused("a,b,1,EUR\n", "no header row");
     assert_refused(
         "payee,amount,currency\nb,1,EUR\n",

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use dimora_gateway::import::{TableRow, read_table};
 use dimora_types::{
-    AliasIndex, BankSpec, ClusterFile, ClusterSpec, Money, NodeSpec, OperatorSet, PublicKey,
+    AliasIndex, BankSpec, ClusterFile, ClusterSpec, NodeSpec, OperatorSet, PublicKey,
     RetentionRule, SecretKey,
 };
 
@@ -116,11 +116,16 @@ fn read_rows<T>(
     convert: fn(&TableRow, &Path) -> Result<T>,
 ) -> Result<Vec<T>> {
     let context = || format!("cannot read CSV file {}", path.display());
-    let rows =
-        read_table(File::open(path).with_context(context)?, columns).with_context(context)?;
+    let directory = get_parent_directory(path);
+    // A title may be any text, so only the name of a regular file is opened.
+    let is_key = |cell: &str| {
+        cell.parse::<PublicKey>().is_ok()
+            || (directory.join(cell).is_file() && read_public_key(cell, directory).is_ok())
+    };
+    let file = File::open(path).with_context(context)?;
+    let rows = read_table(file, columns, is_key).with_context(context)?;
     let convert_row = |row: &TableRow| {
-        convert(row, get_parent_directory(path))
-            .with_context(|| format!("{}, row {}", path.display(), row.number))
+        convert(row, directory).with_context(|| format!("{}, row {}", path.display(), row.number))
     };
     rows.iter().map(convert_row).collect()
 }
@@ -156,22 +161,13 @@ fn convert_node_row(row: &TableRow, directory: &Path) -> Result<NodeSpec> {
 }
 
 fn convert_bank_row(row: &TableRow, directory: &Path) -> Result<BankSpec> {
-    let parse_amounts = |column: &'static str| -> Result<Vec<Money>> {
-        let amounts = row
-            .get_cell(column)
-            .into_iter()
-            .flat_map(|list| list.split(';'));
-        amounts
-            .map(|text| text.trim().parse().context(column))
-            .collect()
-    };
     Ok(BankSpec {
         name: parse_required_cell(row, "name")?,
         bic: parse_cell(row, "bic")?,
-        member_id: parse_cell(row, "member_id")?,
+        member_id: row.parse_identifier("member_id")?,
         public_key: read_key_cell(row, directory)?,
-        balances: parse_amounts("balances")?,
-        credit_limits: parse_amounts("credit_limits")?,
+        balances: row.parse_amounts("balances")?,
+        credit_limits: row.parse_amounts("credit_limits")?,
     })
 }
 

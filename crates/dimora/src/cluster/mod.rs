@@ -1,5 +1,6 @@
 //! `dimora cluster`: assembles the cluster file, founds its ledger, describes it and brings it up to date.
 
+mod balances;
 mod init;
 mod store;
 
@@ -12,6 +13,7 @@ use dimora_client::ClusterContext;
 use dimora_types::ClusterFile;
 use serde_json::json;
 
+use self::balances::{format_banks, format_sums, sum_amounts};
 pub use self::init::{INIT_EXAMPLE, read_public_key};
 pub use self::store::{follow_cluster_file, store_updates};
 use crate::duration::format_duration;
@@ -48,6 +50,7 @@ pub struct UpdateOptions {
 
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
+        let lists_banks = matches!(self, Self::Init(_));
         let cluster = match self {
             Self::Init(options) => options.create_cluster_file()?,
             Self::Found(options) => return options.found_ledger(output).await,
@@ -55,7 +58,7 @@ impl Command {
             Self::Update(options) => options.update_cluster_file().await?,
         };
         warn_about_regions(&cluster);
-        print_cluster(&cluster, output)?;
+        print_cluster(&cluster, lists_banks, output)?;
         Ok(ExitStatus::Success)
     }
 }
@@ -98,7 +101,7 @@ impl UpdateOptions {
     }
 }
 
-fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
+fn print_cluster(cluster: &ClusterFile, lists_banks: bool, output: Output) -> Result<()> {
     let (committee, directory) = (cluster.committee(), cluster.directory());
     let (name, id) = (&cluster.spec().name, cluster.cluster_id());
     let (node_count, max_faulty) = (committee.node_count(), committee.max_faulty());
@@ -110,12 +113,17 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
     );
     let unproven_count = cluster.unproven_updates().len();
     let unproven_digest = cluster.compute_unproven_digest();
+    let founding_banks = &cluster.spec().banks;
+    let balances = sum_amounts(founding_banks, |bank| &bank.balances);
+    let credit_limits = sum_amounts(founding_banks, |bank| &bank.credit_limits);
     let report = json!({
         "name": name,
         "cluster_id": id,
         "node_count": node_count,
         "max_faulty": max_faulty,
         "bank_count": bank_count,
+        "opening_balances": balances,
+        "opening_credit_limits": credit_limits,
         "operator_count": operator_count,
         "operator_threshold": threshold,
         "id_window_s": cluster.id_window().as_secs(),
@@ -133,6 +141,14 @@ fn print_cluster(cluster: &ClusterFile, output: Output) -> Result<()> {
     );
     if let Some(rule) = &cluster.spec().retention {
         text += &format!("\nRetention  from genesis until a command replaces it: {rule}");
+    }
+    text += &format!(
+        "\nOpening    balances {}; credit limits {}",
+        format_sums(&balances),
+        format_sums(&credit_limits)
+    );
+    if lists_banks {
+        text += &format_banks(founding_banks);
     }
     if let Some(digest) = unproven_digest {
         text += &format!(

@@ -172,3 +172,29 @@ fn repeated_keygen_writes_a_missing_public_key_and_keeps_the_secret_key() {
         .expect_error(2, "a.key exists");
     assert_eq!(read_files(), expected);
 }
+
+#[test]
+fn init_prints_the_values_that_it_has_read() {
+    let (fixture, _) = create_member_files(["a", "b", "c", "d"]);
+    let init = INIT.replace(" --json", "");
+    (fixture.run(&format!("{init} --id-window 3m"))).expect_error(2, "minutes or months");
+    let run = fixture
+        .run(&format!("{init} --id-window 90days"))
+        .expect_code(0);
+    for line in [
+        "Id window  90 days",
+        "Opening    balances 100.00 EUR, 5 JPY; credit limits none",
+        "  A: BIC none; member id none; balances 100.00 EUR, 5 JPY; credit limits none",
+        "  B: BIC BBBBDEFF; member id none; balances none; credit limits none",
+    ] {
+        assert!(run.stdout.lines().any(|it| it == line), "{run:?}");
+    }
+    let report = (fixture.run("cluster show --cluster cluster.toml --json")).expect_json(0);
+    assert_eq!(report["opening_balances"]["EUR"], "100.00");
+
+    let banks = fixture
+        .read_file("banks.csv")
+        .replace(",,100.00", ",100.00");
+    fixture.write_file("banks.csv", &banks);
+    (fixture.run(&format!("{init} --output other.toml"))).expect_error(2, "the row has 3 cells");
+}

@@ -272,12 +272,31 @@ fn second_payee_in_an_ignored_column_pays_nothing_if_another_row_is_short() {
         let options = "--currency EUR --ignore-column route --timeout 60s";
         fixture.run_as_bank(1, &format!("transfer import rows.csv {options}"))
     };
-    let (joined_row, short_row) = ("A,bank-2,1.00,RentB,bank-3,20.00", "C,bank-2,1.00");
+    let (joined_row, short_row) = ("A,bank-2,1.00,RentB,bank-3,20", "C,bank-2,1.00");
     import([joined_row, short_row]).expect_error(2, "row 2: the row can also be read as two rows");
     import([short_row, joined_row]).expect_error(2, "row 3: the row can also be read as two rows");
+    import(["A,bank-2,1.00,RentB,bank-3,20.00", "C,bank-2,1.00,,,"]).expect_error(2, "as two rows");
     import([joined_row, "C,bank-2,1.00,,,"]).expect_code(0);
     import(["D,bank-2,1.00,Rent,North,4711", "E,bank-2,1.00"]).expect_code(0);
     assert_eq!(fixture.get_balance(2), "1000004.00");
+}
+
+#[test]
+fn second_reading_refuses_its_row_only_if_it_pays_a_member() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |rows: &str| {
+        fixture.write_file("rows.csv", rows);
+        fixture.run_as_bank(1, "transfer import rows.csv --currency EUR --timeout 60s")
+    };
+    let build_address =
+        |line| format!("id,payee,amount,address\nA,bank-2,1.00,\"Main St\n{line}\"\n");
+    import(&build_address("B, bank-3, 20")).expect_error(2, "as two rows");
+    import(&build_address("Springfield, IL, 62704")).expect_code(0);
+    let build_row = |column, cells| format!("id,amount,reference,payee,{column}\n{cells}\n");
+    import(&build_row("invoice no", "B,1.00,Invoices 1,2,3")).expect_error(2, "inside a text");
+    import(&build_row("invoice no", "B,1.00,Rent,2,4711")).expect_code(0);
+    import(&build_row("BIC", "C,1.00,Rent,bank-2,DIMOZZ02")).expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000003.00");
 }
 
 #[test]

@@ -17,6 +17,7 @@ struct Cell {
     /// The offset of the cell's end in the text of its row.
     end: usize,
     is_quoted: bool,
+    has_leading_space: bool,
     /// The parser accepts a quote that is never closed, and text after a closing quote.
     has_open_quote: bool,
 }
@@ -49,12 +50,22 @@ impl<'a> Row<'a> {
         &self.text[start..cell.end]
     }
 
-    pub fn iter_cells(&self) -> impl Iterator<Item = &'a str> {
+    pub fn iter_cells(&self) -> impl Iterator<Item = &'a str> + Clone {
         (0..self.cells.len()).map(|column| self.get_cell(column))
     }
 
     pub fn is_quoted(&self, column: usize) -> bool {
         self.cells.get(column).is_some_and(|cell| cell.is_quoted)
+    }
+
+    /// Returns true if a space follows the delimiter before the cell, as it follows a comma in prose.
+    pub fn has_leading_space(&self, column: usize) -> bool {
+        (self.cells.get(column)).is_some_and(|cell| cell.has_leading_space)
+    }
+
+    /// DOS ends a file with Ctrl-Z.
+    pub fn is_blank(&self) -> bool {
+        self.iter_cells().all(|cell| matches!(cell, "" | "\u{1a}"))
     }
 
     /// Refuses a quote without its pair, so that no single lost or added quote goes unnoticed.
@@ -126,6 +137,7 @@ impl<R: BufRead> RowReader<R> {
         self.cells.clear();
         let mut length = 0;
         let mut quotes = self.start_cell(true)?;
+        let mut has_leading_space = false;
         let has_line_end = loop {
             let input = self.input.fill_buf()?;
             let is_end_of_input = input.is_empty();
@@ -143,6 +155,7 @@ impl<R: BufRead> RowReader<R> {
                     self.cells.push(Cell {
                         end: length,
                         is_quoted: quotes.is_some(),
+                        has_leading_space,
                         has_open_quote: quotes
                             .is_some_and(|it| it.is_inside || it.has_text_outside),
                     });
@@ -150,6 +163,7 @@ impl<R: BufRead> RowReader<R> {
                         break !is_end_of_input;
                     }
                     quotes = self.start_cell(false)?;
+                    has_leading_space = self.last_byte == b' ';
                 }
                 ReadFieldResult::Field { .. } | ReadFieldResult::OutputFull => {
                     let (max_bytes, max_columns) = (MAX_ROW_BYTES, MAX_COLUMN_COUNT);

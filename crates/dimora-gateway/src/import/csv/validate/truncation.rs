@@ -2,13 +2,13 @@
 
 use dimora_types::Currency;
 
-use super::columns::ColumnKind;
-use super::damage::find_decimal_separator;
-use super::header::{Column, Header};
-use super::rows::Row;
+use crate::import::csv::decode::cell_forms::find_decimal_separator;
+use crate::import::csv::decode::rows::Row;
+use crate::import::csv::parse::columns::ColumnKind;
+use crate::import::csv::parse::header::{Column, Header};
 use crate::import::error::Problem;
 use crate::import::number::DecimalSeparator;
-use crate::import::units::split_unit;
+use crate::import::units::{DASHES, split_unit};
 
 pub struct TruncationDetector {
     stated_decimal_separator: Option<char>,
@@ -56,7 +56,7 @@ impl TruncationDetector {
         }
     }
 
-    /// Returns true if no longer amount starts with `cell`: it ends in a unit, or in all decimals
+    /// Returns true if no longer amount starts with `cell`: it ends in a unit, a dash or in all decimals
     /// of `currency`.
     fn record_amount(&mut self, cell: &str, currency: Currency, delimiter: u8) -> bool {
         let (number, unit) = split_unit(cell);
@@ -66,7 +66,8 @@ impl TruncationDetector {
         let separator = number.chars().rev().take(3).find(|it| ".,".contains(*it));
         self.previous_decimal_separator = decimals.or(separator).or(known_separator);
 
-        let has_trailing_unit = !unit.is_empty() && cell.ends_with(unit);
+        let has_trailing_unit =
+            (!unit.is_empty() && cell.ends_with(unit)) || cell.ends_with(DASHES);
         // `1.25` is the start of `1.250,00`, which a comma-delimited file would have in quotes.
         let can_group_digits = delimiter != b','
             && !number.starts_with('0')

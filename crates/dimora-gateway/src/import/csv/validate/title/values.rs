@@ -1,20 +1,13 @@
-//! Recognises a title above the header that states something about the payments below it.
+//! Reads the payer, the payee and the currency that a title or a note states.
 
-use dimora_types::{Currency, Label, Timestamp};
+use dimora_types::{Currency, Label};
 
-use super::columns::{ColumnKind, classify_column};
-use super::stop_phrases::{has_stop_phrase, list_plain_words};
 use crate::import::agent_check::{AgentCheck, Party};
-use crate::import::date_text::{convert_to_date, find_earliest_date};
-use crate::import::dates::{DateKind, TimeRange};
+use crate::import::csv::parse::columns::{ColumnKind, classify_column};
 use crate::import::error::Problem;
-use crate::import::units::{
-    CURRENCY_NAMES, SCALE_ABBREVIATIONS, SCALE_WORDS, WORDS_LIKE_CODES, has_minor_unit_code,
-    is_amount_unit,
-};
+use crate::import::units::{CURRENCY_NAMES, WORDS_LIKE_CODES};
 use crate::import::words::{is_listed, split_words};
 
-const DATE_LABEL_WORDS: &str = "date datum value valuta execution execute settlement due on";
 /// Words that introduce a party, as in `Payer: bank-3` and `Payments to bank-2`.
 const PAYER_WORDS: &str = "payer paying from debit debtor sender sending originator ordering instructing behalf \
     auftraggeber absender von donneur emetteur ordenante ordinante";
@@ -133,94 +126,7 @@ pub fn states_other_currency(note: &str, currency: Currency) -> bool {
         }
 }
 
-/// Returns true if `cell` has a word that labels a date.
-pub fn has_date_label(cell: &str) -> bool {
-    (split_words(cell).iter()).any(|word| is_listed(DATE_LABEL_WORDS, word))
-}
-
-/// `default_currency` is that of the rows that have none. `has_date_label` applies to the whole row
-/// of the cell `title`.
-pub fn is_instruction(
-    title: &str,
-    default_currency: Option<Currency>,
-    now: Timestamp,
-    has_date_label: bool,
-) -> bool {
-    (list_plain_words(title).iter()).any(|word| is_listed(SCALE_WORDS, word))
-        || title
-            .match_indices("'000")
-            .any(|(index, _)| !title[..index].ends_with(char::is_numeric))
-        || has_minor_unit_code(title)
-        || has_spanish_thousands(title)
-        || has_scaled_currency(title)
-        || has_zeros_after_currency(title)
-        || has_stop_phrase(title)
-        || default_currency.is_some_and(|currency| has_other_currency(title, currency))
-        || has_future_date(title, now, has_date_label)
-}
-
-/// `Miles` is also a name and a unit of length, so it counts only in these forms.
-fn has_spanish_thousands(title: &str) -> bool {
-    let words = list_plain_words(title);
-    let is_unit =
-        |word: &str| word == "de" || word.parse::<Currency>().is_ok() || is_amount_unit(word);
-    let has_phrase = words
-        .windows(2)
-        .any(|pair| match [pair[0].as_str(), &pair[1]] {
-            ["miles", next] => is_unit(next),
-            _ => false,
-        });
-    has_phrase || words.last().is_some_and(|word| word == "miles")
-}
-
-/// Finds a word such as `kEUR`, `TUSD`, `k€` or `$m`, or two such as `EUR k` or `(M EUR)`.
-fn has_scaled_currency(title: &str) -> bool {
-    const FACTORS: [char; 5] = ['k', 'K', 'm', 'M', 'T'];
-    let is_currency = |text: &str| {
-        is_listed("€ $ £", text)
-            || (text == text.to_uppercase()
-                && !is_listed(WORDS_LIKE_CODES, &text.to_lowercase())
-                && text.parse::<Currency>().is_ok())
-    };
-    let mut words = title.split(|it: char| !it.is_alphabetic() && !"€$£".contains(it));
-    let has_scaled_word = words.any(|word| {
-        word.strip_prefix(FACTORS).is_some_and(is_currency)
-            || word.strip_suffix(FACTORS).is_some_and(is_currency)
-            || (SCALE_ABBREVIATIONS
-                .split(' ')
-                .filter_map(|it| word.strip_suffix(it)))
-            .any(is_currency)
-    });
-    let words = title.split(|it: char| it.is_whitespace() || "()[]:=,;".contains(it));
-    let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
-    let is_scaled_pair = |(index, pair): (usize, &[&str])| {
-        // A capital before further words can be an initial, as in `EUR M. Smith`.
-        let is_last = index + 2 == words.len();
-        let follows_preposition = index > 0 && words[index - 1].eq_ignore_ascii_case("in");
-        let is_factor = |word: &str| {
-            is_listed(SCALE_ABBREVIATIONS, &word.to_lowercase())
-                && (is_last || follows_preposition || word.contains(char::is_lowercase))
-        };
-        let [first, second] = [pair[0], pair[1].trim_end_matches('.')];
-        (is_currency(first) && is_factor(second)) || (is_factor(first) && is_currency(second))
-    };
-    has_scaled_word || words.windows(2).enumerate().any(is_scaled_pair)
-}
-
-/// Finds `EUR 000`, `€000` or `in 1000`.
-fn has_zeros_after_currency(title: &str) -> bool {
-    title.match_indices("000").any(|(index, _)| {
-        let prefix = title[..index].trim_end_matches([' ', '(', '\'', '’']);
-        let word = prefix.rsplit([' ', '(']).next().unwrap_or_default();
-        is_listed("€ $ £", word)
-            || word.parse::<Currency>().is_ok()
-            || ["in 1", "in 1,", "in 1."]
-                .iter()
-                .any(|it| prefix.ends_with(it))
-    })
-}
-
-fn has_other_currency(title: &str, currency: Currency) -> bool {
+pub fn has_other_currency(title: &str, currency: Currency) -> bool {
     let words = title.split(|it: char| !it.is_alphabetic());
     words
         .chain(title.matches(['€', '$', '£', '¥']))
@@ -233,33 +139,4 @@ fn has_other_currency(title: &str, currency: Currency) -> bool {
                     is_listed(names, &lowercase) && !is_listed(codes, currency.as_str())
                 })
         })
-}
-
-fn has_future_date(title: &str, now: Timestamp, has_date_label: bool) -> bool {
-    let today = convert_to_date(now);
-    // It returns `None` if `text` is no date.
-    let is_future = |text: &str| match TimeRange::parse(text, DateKind::Settlement, now) {
-        Ok(_) => Some(false),
-        Err(Problem::FutureSettlement(_)) => Some(true),
-        Err(_) => find_earliest_date(text, today, has_date_label).map(|date| date > today),
-    };
-    let words = title.split(|it: char| it.is_whitespace() || ":=;|()[]'\"".contains(it));
-    let mut words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
-    // The end of an accounting period that has begun is no execution date.
-    let is_period = (words.iter()).any(|word| is_listed("period zeitraum", &word.to_lowercase()));
-    let range_index = words
-        .windows(3)
-        .position(|range| is_listed("- – to bis", range[1]) && is_future(range[0]) == Some(false));
-    if let Some(index) = range_index.filter(|_| is_period) {
-        words.remove(index + 2);
-    }
-    // A date with a named month has three words.
-    let phrases = (words.windows(1).chain(words.windows(3))).map(|phrase| phrase.join(" "));
-    // `February 15, 2027` has its day second.
-    let swap_day = |it: &[&str]| format!("{} {} {}", it[1].trim_end_matches(','), it[0], it[2]);
-    (phrases.chain(words.windows(3).map(swap_day))).any(|text| {
-        let text = text.trim_end_matches([',', '.', ';']);
-        // A bare number is more often a batch number than a date.
-        text.contains(['-', '.', '/', ' ']) && is_future(text) == Some(true)
-    })
 }

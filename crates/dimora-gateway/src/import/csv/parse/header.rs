@@ -1,17 +1,14 @@
-//! Finds the header row of a CSV file, and with it the delimiter and the columns.
+//! Reads the columns of a payment file from its header row.
 
 use dimora_types::Currency;
 
 use super::columns::{ColumnKind, classify_column, find_amount_currency, find_reference_rank};
-use super::damage::is_number;
-use super::rows::{Row, RowReader};
-use crate::import::ImportOptions;
-use crate::import::error::{ImportError, Location, Problem};
+use crate::import::csv::decode::header_search::find_header_row;
+use crate::import::csv::decode::rows::Row;
+use crate::import::error::{ImportError, Problem};
+use crate::import::options::ImportOptions;
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
-const COLUMN_NAMES: [&str; 5] = ["id", "payee", "amount", "currency", "reference"];
-/// A row that has this many of `COLUMN_NAMES` is the header.
-const MIN_KNOWN_COLUMN_COUNT: usize = 2;
+pub const COLUMN_NAMES: [&str; 5] = ["id", "payee", "amount", "currency", "reference"];
 
 pub struct Header {
     pub row_number: u64,
@@ -23,6 +20,8 @@ pub struct Header {
     pub amount: usize,
     /// From the name of the amount's column.
     pub amount_currency: Option<Currency>,
+    /// The currency of a row that has none.
+    pub default_currency: Option<Currency>,
     pub currency: Option<usize>,
     pub reference: Option<usize>,
 }
@@ -35,6 +34,26 @@ pub struct Column {
 }
 
 impl Header {
+    /// The indexes of the id, the payee and the amount.
+    pub fn required_indexes(&self) -> [usize; 3] {
+        [self.id, self.payee, self.amount]
+    }
+
+    pub fn last_required_index(&self) -> usize {
+        self.id.max(self.payee).max(self.amount)
+    }
+
+    /// Returns the number of cells of `row` up to its last currency or date. Both are validated, so
+    /// no cell before them is missing or split.
+    pub fn count_verified_cells(&self, row: &Row<'_>) -> usize {
+        let mut columns = self.columns.iter().take(row.cell_count()).enumerate();
+        let index = columns.rposition(|(index, column)| {
+            matches!(column.kind, ColumnKind::Currency | ColumnKind::Date(_))
+                && !row.get_cell(index).is_empty()
+        });
+        index.map_or(0, |index| index + 1)
+    }
+
     /// Returns the names of the columns that have no effect in a file that is accepted.
     pub fn list_ignored_columns(&self) -> Vec<String> {
         let is_ignored = |column: &&Column| {
@@ -57,57 +76,6 @@ pub fn find_header(prefix: &[u8], options: &ImportOptions) -> Result<Header, Imp
     find_header_row(prefix, &COLUMN_NAMES, |row, delimiter| {
         parse_header(row, delimiter, options)
     })
-}
-
-/// Searches `prefix`, the start of the file, for a row with some of `names`, and returns what
-/// `parse` makes of that row and its delimiter. Titles may precede the header.
-pub fn find_header_row<T>(
-    prefix: &[u8],
-    names: &'static [&'static str],
-    parse: impl Fn(&Row<'_>, u8) -> Result<T, Problem>,
-) -> Result<T, ImportError> {
-    let is_header = |row: &Row<'_>| {
-        let is_present = |name: &&&str| row.iter_cells().any(|cell| is_same_name(cell, name));
-        names.iter().filter(is_present).count() >= MIN_KNOWN_COLUMN_COUNT
-    };
-    // The result of each delimiter, with the number of the row that decides it.
-    let (mut results, mut first_error) = (Vec::new(), None);
-    for delimiter in DELIMITERS {
-        let mut rows = RowReader::new(prefix, delimiter);
-        // A row with only some of the columns is a title, unless a number follows it.
-        let (mut partial_header, mut last_number) = (None, u64::MAX);
-        let result = loop {
-            let row = match rows.read_row() {
-                Ok(Some(row)) => row,
-                Ok(None) => break partial_header,
-                Err(error) => {
-                    first_error.get_or_insert(error);
-                    break partial_header;
-                }
-            };
-            let locate = |problem: Problem| problem.at(Location::Row(row.number));
-            match is_header(&row).then(|| parse(&row, delimiter)) {
-                Some(Err(problem @ Problem::MissingColumn(_))) => {
-                    partial_header.get_or_insert(Err(locate(problem)));
-                }
-                None if partial_header.is_none() || !row.iter_cells().any(is_number) => {}
-                header => {
-                    last_number = row.number;
-                    break header.map(|it| it.map_err(locate)).or(partial_header);
-                }
-            }
-        };
-        results.extend(result.map(|result| (last_number, result)));
-    }
-    let missing =
-        || first_error.unwrap_or_else(|| Problem::MissingHeader(names).at(Location::File));
-    let result = results.into_iter().min_by_key(|(number, _)| *number);
-    result.map_or_else(|| Err(missing()), |(_, result)| result)
-}
-
-/// Compares a header cell with a lowercase `name`. Case is ignored, and `_` matches ` ` and `-`.
-pub fn is_same_name(cell: &str, name: &str) -> bool {
-    cell.len() == name.len() && cell.replace([' ', '-'], "_").eq_ignore_ascii_case(name)
 }
 
 fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result<Header, Problem> {
@@ -154,18 +122,20 @@ fn parse_header(row: &Row<'_>, delimiter: u8, options: &ImportOptions) -> Result
     let id = find_required("id", ColumnKind::Id)?;
     let payee = find_required("payee", ColumnKind::Payee)?;
     let amount = find_required("amount", ColumnKind::Amount)?;
+    let amount_currency = find_amount_currency(&columns[amount].name);
     let header = Header {
         row_number: row.number,
         delimiter,
         id,
         payee,
         amount,
-        amount_currency: find_amount_currency(&columns[amount].name),
+        amount_currency,
+        default_currency: amount_currency.or(options.currency),
         currency: find_optional("currency", ColumnKind::Currency)?,
         reference: find_optional("reference", ColumnKind::Reference)?,
         columns,
     };
-    if header.currency.is_none() && header.amount_currency.or(options.currency).is_none() {
+    if header.currency.is_none() && header.default_currency.is_none() {
         return Err(Problem::MissingCurrencyColumn);
     }
     Ok(header)

@@ -1,0 +1,170 @@
+//! Compares the titles above the header with the rows. A title is never obeyed: it agrees with the
+//! rows, states nothing about them, or refuses the file.
+
+mod control_totals;
+mod future_dates;
+mod scales;
+mod stated_totals;
+mod tokens;
+mod total_labels;
+mod values;
+
+use dimora_types::Timestamp;
+
+use self::control_totals::ControlTotals;
+use self::future_dates::has_future_date;
+use self::scales::{has_known_scale, has_unknown_unit};
+use self::stated_totals::{StatedTotal, TitleNumbers, TotalKind};
+use self::tokens::{list_values, split_tokens};
+use self::total_labels::{LabelKind, contains_total_word};
+pub use self::values::states_other_currency;
+use self::values::{TitleValues, has_other_currency};
+use super::row_labels::has_total_label;
+use super::stop_phrases::has_stop_phrase;
+use crate::import::agent_check::AgentCheck;
+use crate::import::csv::decode::cell_forms::{is_currency, is_number, is_year};
+use crate::import::csv::decode::rows::Row;
+use crate::import::csv::parse::header::Header;
+use crate::import::csv::parse::payment::parse_payment;
+use crate::import::date_text::convert_to_date;
+use crate::import::error::{ImportError, Problem};
+use crate::import::instruction::Instruction;
+use crate::import::options::ImportOptions;
+use crate::import::units::split_unit;
+use crate::import::words::split_words;
+
+/// A smaller number after a phrase such as `Total rows` is a total, and no year.
+const MIN_TITLE_YEAR: i16 = 2020;
+
+#[derive(Default)]
+pub struct Titles {
+    values: TitleValues,
+    totals: ControlTotals,
+}
+
+impl Titles {
+    pub fn add_title(
+        &mut self,
+        row: &Row<'_>,
+        header: &Header,
+        options: &ImportOptions,
+        now: Timestamp,
+    ) -> Result<(), Problem> {
+        let tokens = split_tokens(row, header.delimiter);
+        let recent_years = MIN_TITLE_YEAR..=convert_to_date(now).year() + 1;
+        let mut totals = TitleNumbers {
+            tokens: &tokens,
+            recent_years,
+        }
+        .list_totals()?;
+        let is_labelled = |total: &StatedTotal| matches!(total.kind, TotalKind::Labelled(_));
+        let has_total = totals.iter().any(is_labelled);
+        let ignored_name = list_names(row).find(|name| options.is_ignored(name));
+        if ignored_name.is_some() {
+            totals.retain(is_labelled);
+        }
+        // Sorting a sheet together with its header moves transfers above it.
+        if parse_payment(row, header, options).is_ok()
+            || (!has_total && is_defective_transfer(row, header))
+        {
+            totals.push(read_total_row(row, header).ok_or(Problem::TransferAboveHeader)?);
+        }
+        for total in totals {
+            self.totals.add_stated_total(row.number, total);
+        }
+        let is_instruction = |cell: &&str| {
+            has_stop_phrase(cell)
+                || options
+                    .currency
+                    .is_some_and(|it| has_other_currency(cell, it))
+        };
+        if let Some(cell) = row.iter_cells().find(is_instruction) {
+            return Err(Problem::InstructionInTitle(cell.to_owned()));
+        }
+        // The caller may have meant only the column of that name.
+        let is_column =
+            |name| (header.columns.iter()).any(|it| split_words(&it.name) == split_words(name));
+        if ignored_name.is_none_or(is_column) {
+            check_scale(row, header.delimiter)?;
+            let title = join_cells(row, header.delimiter);
+            if has_future_date(&title, now) {
+                return Err(Problem::FutureDateInTitle(title));
+            }
+        }
+        if !has_total {
+            self.values.add_values(row.iter_cells());
+        }
+        self.values.add_title(row.iter_cells());
+        Ok(())
+    }
+
+    /// Returns the checks that the titles name no other party than those of `instruction`.
+    pub fn add_transfer(
+        &mut self,
+        instruction: &Instruction,
+    ) -> Result<impl Iterator<Item = AgentCheck>, Problem> {
+        self.values.check_currency(instruction.currency)?;
+        self.totals.add_transfer(instruction);
+        Ok(self.values.list_checks(&instruction.payee))
+    }
+
+    pub fn check_totals(&self) -> Result<(), ImportError> {
+        self.totals.check_totals()
+    }
+}
+
+/// Returns true if `row`, which is above the header, is a transfer with at most one missing cell.
+fn is_defective_transfer(row: &Row<'_>, header: &Header) -> bool {
+    let is_amount = |cell: &str| is_number(cell.trim_matches(['-', '(', ')']));
+    // `Payment run,January,2027` is a title.
+    let amount = row.get_cell(header.amount);
+    let has_amount = is_amount(amount) && !is_year(amount);
+    let has_currency = (header.currency).is_some_and(|index| is_currency(row.get_cell(index)));
+    let [has_id, has_payee] = [header.id, header.payee].map(|it| !row.get_cell(it).is_empty());
+    let matches = [has_id, has_payee, has_amount, has_currency];
+    let is_shifted = row.cell_count() > header.columns.len()
+        && has_id
+        && row.iter_cells().any(is_amount)
+        && row.iter_cells().any(is_currency);
+    matches.into_iter().filter(|it| *it).count() >= 3 || is_shifted
+}
+
+/// Returns the sum of a totals row without a payee, such as `Grand total,EUR,30.00`.
+fn read_total_row(row: &Row<'_>, header: &Header) -> Option<StatedTotal> {
+    let currency = match row.get_cell(header.payee) {
+        "" => header.currency.map_or("", |index| row.get_cell(index)),
+        payee => Some(payee).filter(|cell| is_currency(cell))?,
+    };
+    let (number, unit) = split_unit(row.get_cell(header.amount));
+    let values = list_values(number);
+    let has_label = has_total_label(row, header) || contains_total_word(row.get_cell(header.id));
+    (has_label && !values.is_empty()).then(|| StatedTotal {
+        kind: TotalKind::Labelled(LabelKind::Sum),
+        text: number.to_owned(),
+        unit: if unit.is_empty() { currency } else { unit }.to_owned(),
+        values,
+    })
+}
+
+/// Refuses a title by which the amounts below it are not in major units.
+pub fn check_scale(row: &Row<'_>, delimiter: u8) -> Result<(), Problem> {
+    if row.iter_cells().any(has_known_scale) || has_unknown_unit(&split_tokens(row, delimiter)) {
+        return Err(Problem::ScaleInTitle(join_cells(row, delimiter)));
+    }
+    Ok(())
+}
+
+/// Returns the texts by which `--ignore-column` can name the title `row`: each cell, its parts
+/// around a colon, and the words before its first digit.
+fn list_names<'a>(row: &Row<'a>) -> impl Iterator<Item = &'a str> {
+    row.iter_cells().flat_map(|cell| {
+        let label = cell.split(|it: char| it.is_ascii_digit()).take(1);
+        let names = cell.split([':', '=']).chain(label).chain([cell]);
+        names.map(str::trim)
+    })
+}
+
+fn join_cells(row: &Row<'_>, delimiter: u8) -> String {
+    let cells: Vec<_> = row.iter_cells().filter(|cell| !cell.is_empty()).collect();
+    cells.join(if delimiter == b',' { ", " } else { "; " })
+}
