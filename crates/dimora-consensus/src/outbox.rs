@@ -8,11 +8,14 @@ use std::collections::VecDeque;
 use dimora_types::{GroupCommit, PeerMessage};
 
 use crate::api::{Effect, Envelope, Event, Recipient};
+use crate::journal::JournalRecord;
 
 #[derive(Debug, Default)]
 pub struct Outbox {
     pub effects: VecDeque<Effect>,
     pub writes: GroupCommit,
+    /// Journal records that belong to no instance.
+    pub journal_records: Vec<JournalRecord>,
     pub after_commit: Vec<Envelope>,
 }
 

@@ -166,9 +166,7 @@ impl Replica {
 
     pub(crate) fn journal_cooldown(&mut self) {
         let record = self.build_cooldown_record();
-        self.instances[InstanceId::MASTER.index()]
-            .journal
-            .push(record);
+        self.outbox.journal_records.push(record);
     }
 
     /// W3: hostile voters must not be able to make the backups outrun a correct master. Beside a slow

@@ -69,7 +69,7 @@ impl Replica {
 
     fn journal_proof(&mut self, evidence: Evidence) {
         let evidence = Arc::new(evidence);
-        let journal = &mut self.instances[InstanceId::MASTER.index()].journal;
+        let journal = &mut self.outbox.journal_records;
         journal.push(JournalRecord::Proof(evidence.clone()));
         self.set_proof(evidence);
     }

@@ -80,6 +80,7 @@ impl Replica {
             || (phase == Phase::Prepare
                 && !self.key_lease.admits_lock(&certificate, &self.committee))
         {
+            self.announce_new_view();
             return Ok(());
         }
         let was_awaiting = self.is_awaiting_new_view(id);
@@ -101,6 +102,7 @@ impl Replica {
         let proposal = certificate.proposal.clone();
         let instance = &mut self.instances[proposal.instance.index()];
         instance.adopt_certificate(phase, certificate.clone());
+        self.announce_new_view();
         if phase == Phase::Prepare {
             return;
         }
@@ -112,7 +114,8 @@ impl Replica {
             };
             self.record_committed(&proposal, proof);
         } else {
-            instance.prune_proposals(proposal.height(), proposal.height());
+            self.instances[proposal.instance.index()]
+                .prune_proposals(proposal.height(), proposal.height());
             // The master is judged only on batches that this node could prove to its primary.
             let pairs = proposal.cut.0.iter().zip(&self.lanes);
             let heights: Vec<_> = pairs

@@ -161,11 +161,10 @@ impl Replica {
         if self.is_halted {
             return;
         }
-        let mut records: Vec<_> = self
-            .instances
-            .iter_mut()
-            .flat_map(|instance| instance.journal.drain(..))
-            .collect();
+        let mut records = std::mem::take(&mut self.outbox.journal_records);
+        for instance in &mut self.instances {
+            records.append(&mut instance.journal);
+        }
         if self.commits.has_new_votes && self.may_sign_statements() {
             records.push(self.sign_statement());
             records.extend(self.build_withheld_record());

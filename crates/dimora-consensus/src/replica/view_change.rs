@@ -31,6 +31,7 @@ pub struct ViewChangeState {
     pub quorum_relay: Option<(InstanceView, Duration)>,
     /// When each instance next sends its view change.
     send_at: Vec<Duration>,
+    is_announcement_due: bool,
 }
 
 impl ViewChangeState {
@@ -39,6 +40,7 @@ impl ViewChangeState {
             has_new_votes: false,
             relayed_view: InstanceView::default(),
             quorum_relay: None,
+            is_announcement_due: false,
             send_at: vec![Duration::ZERO; instance_count],
         }
     }
@@ -73,6 +75,7 @@ impl Replica {
             }
         }
         self.relay_view_changes();
+        self.announce_new_view();
     }
 
     fn follow_view_votes(&mut self, id: InstanceId) {
@@ -140,6 +143,7 @@ impl Replica {
         }
         self.enter_view(id, view);
         self.instances[id.index()].set_view_certificate(certificate);
+        self.announce_new_view();
         Ok(())
     }
 
@@ -169,7 +173,13 @@ impl Replica {
             self.committee
                 .instances()
                 .for_each(|backup| self.enter_view(backup, view.master.into()));
-            // The peers' locks in this view wait for the confirmation of their keys.
+            self.view_changes.is_announcement_due = true;
+        }
+    }
+
+    /// The peers' locks in a new master view wait for this node to confirm their keys in that view.
+    pub(super) fn announce_new_view(&mut self) {
+        if std::mem::take(&mut self.view_changes.is_announcement_due) {
             self.send_progress();
         }
     }
@@ -331,6 +341,7 @@ impl Replica {
         }
         instance.adopt_new_view(new_view);
         self.recount_votes(id);
+        self.announce_new_view();
         Ok(())
     }
 
