@@ -11,6 +11,7 @@ mod clocks;
 mod committed;
 mod config;
 mod delivery;
+mod environment;
 mod execution_share;
 mod flow_control;
 mod instance;
@@ -26,6 +27,7 @@ mod replacement;
 mod replica;
 mod replies;
 mod tally;
+mod timers;
 
 pub use api::*;
 pub use config::*;

@@ -17,15 +17,15 @@ const UNREACHABLE_LAG_LIMIT: Duration = Duration::from_millis(500);
 
 impl Replica {
     pub(super) fn monitor_backups(&mut self) {
-        let uptime = self.now.uptime;
+        let uptime = self.env.uptime();
         let master_cut = self
             .master()
             .committed()
             .map(|certificate| &certificate.proposal.cut);
-        let is_judging = self.has_quorum() && !self.replacement.is_master_stalled;
+        let is_judging = self.env.has_quorum && !self.replacement.is_master_stalled;
         let sample = master_cut.map(|cut| (cut.heights(), uptime));
         let allowance = self.watchdog.get_excess_latency() * COMMIT_ROUND_COUNT;
-        for id in self.committee.instances().skip(1) {
+        for id in self.env.committee.instances().skip(1) {
             let backup = &self.instances[id.index()];
             let is_behind = |(heights, _): &(Vec<_>, _)| {
                 is_judging
@@ -39,7 +39,7 @@ impl Replica {
                 .filter(is_behind)
                 .or_else(|| sample.clone().filter(is_behind));
             let primary = backup.primary();
-            let is_reachable = primary == self.node || self.peers[primary].is_voting(uptime);
+            let is_reachable = primary == self.env.node || self.peers[primary].is_voting(uptime);
             let limit = if is_reachable {
                 LAG_LIMIT
             } else {

@@ -14,7 +14,8 @@ use dimora_types::{
 };
 
 use crate::api::{Event, Recipient};
-use crate::replica::{MessageResult, Replica};
+use crate::environment::MessageResult;
+use crate::replica::Replica;
 use crate::tally::find_nth_highest;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,7 +36,7 @@ pub(super) struct ComplaintPeriod {
 impl Replica {
     /// `needs_commit` holds the complaint back until the pending cooldown is durable.
     pub(super) fn send_complaint(&mut self, finding: Finding, needs_commit: bool) {
-        let (view, uptime) = (self.master().view().master, self.now.uptime);
+        let (view, uptime) = (self.master().view().master, self.env.uptime());
         let interval = (REPEAT_INTERVAL + self.peers.queues.get_allowance()).min(LIFETIME / 2);
         match self
             .replacement
@@ -50,9 +51,9 @@ impl Replica {
             }),
         }
         self.replacement.own_complaint = Some((finding.rule, uptime));
-        let complaint = self.sign(Complaint {
+        let complaint = self.env.sign(Complaint {
             view,
-            issued_at: self.now.wall,
+            issued_at: self.env.now.wall,
             finding,
         });
         for (node, progress) in self.peers.get_responsive(uptime) {
@@ -77,10 +78,10 @@ impl Replica {
         receiver_uptime_ms: u64,
     ) -> MessageResult {
         let issued_after = Duration::from_millis(receiver_uptime_ms);
-        if complaint.view < self.master().view().master || issued_after > self.now.uptime {
+        if complaint.view < self.master().view().master || issued_after > self.env.uptime() {
             return Ok(());
         }
-        if complaint.signer() != from || !complaint.verify(&self.committee) {
+        if complaint.signer() != from || !complaint.verify(&self.env.committee) {
             return Err("complaint that its sender did not sign");
         }
         self.record_complaint(complaint, issued_after);
@@ -90,7 +91,7 @@ impl Replica {
     /// W7: a node that counts a proposal vetoes the complaint of one that lacks it, and f false sources
     /// can delay that node's fetch by over 1 s. So it is served unasked, once per uncommitted vote.
     fn answer_complaint(&mut self, peer: NodeId) -> MessageResult {
-        let (instance, uptime) = (InstanceId::MASTER, self.now.uptime);
+        let (instance, uptime) = (InstanceId::MASTER, self.env.uptime());
         if let Some((height, since)) = self.replacement.uncommitted
             && uptime >= since + COMMIT_ALLOWANCE
             && self.replacement.answered_heights[peer.index()] < height
@@ -105,7 +106,7 @@ impl Replica {
     }
 
     pub(super) fn list_live_complaints(&self) -> Vec<Arc<Signed<Complaint>>> {
-        self.list_complaints_at(self.now.uptime)
+        self.list_complaints_at(self.env.uptime())
     }
 
     /// Returns the newest complaint of each node that was complaining about this view at `uptime`.
@@ -118,11 +119,11 @@ impl Replica {
     }
 
     fn find_complaint_quorum(&self) -> Option<Vec<Arc<Signed<Complaint>>>> {
-        let earliest = self.now.uptime.saturating_sub(MAX_ROUND_TRIP);
+        let earliest = self.env.uptime().saturating_sub(MAX_ROUND_TRIP);
         // Periods that share an instant share the last of their starts.
         (self.replacement.complaints.iter().flatten())
             .map(|period| self.list_complaints_at(period.uptimes.start.max(earliest)))
-            .filter(|complaints| complaints.len() >= self.committee.quorum())
+            .filter(|complaints| complaints.len() >= self.env.committee.quorum())
             .max_by_key(Vec::len)
     }
 
@@ -144,7 +145,7 @@ impl Replica {
 
     /// W5: one of f+1 nodes is correct, and has seen the lane held at that height or above.
     fn time_named_batches(&mut self, complaints: &[Arc<Signed<Complaint>>]) {
-        for lane in self.committee.nodes() {
+        for lane in self.env.committee.nodes() {
             let heights = complaints.iter().filter_map(|complaint| {
                 let batches = complaint.finding.held_batches.iter();
                 batches
@@ -152,9 +153,9 @@ impl Replica {
                     .map(|batch| batch.height)
                     .max()
             });
-            if let Some(height) = find_nth_highest(heights, self.committee.weak_quorum()) {
+            if let Some(height) = find_nth_highest(heights, self.env.committee.weak_quorum()) {
                 self.watchdog
-                    .record_named_batch(lane, height, self.now.uptime);
+                    .record_named_batch(lane, height, self.env.uptime());
             }
         }
     }

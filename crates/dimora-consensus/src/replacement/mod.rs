@@ -101,16 +101,16 @@ impl Replacement {
 impl Replica {
     pub(crate) fn monitor_primaries(&mut self) {
         self.expire_complaint_vote();
-        if self.role == Role::Starting {
+        if self.env.role == Role::Starting {
             return;
         }
         self.update_master_stall();
-        let (primary, uptime) = (self.master().primary(), self.now.uptime);
-        let is_primary = primary == self.node;
+        let (primary, uptime) = (self.master().primary(), self.env.uptime());
+        let is_primary = primary == self.env.node;
         let conditions = Conditions {
             is_primary_connected: is_primary || self.peers[primary].is_connected,
             is_primary_responsive: is_primary || self.peers[primary].is_voting(uptime),
-            is_quorum_responsive: self.has_quorum(),
+            is_quorum_responsive: self.env.has_quorum,
             is_master_stalled: self.replacement.is_master_stalled,
             is_awaiting_slow_disks: self.is_awaiting_slow_disks(),
             is_awaiting_view_changes: self.is_awaiting_view_changes(),
@@ -147,11 +147,11 @@ impl Replica {
     /// Returns the latency of the slowest responsive node, if no primary could do without that node
     /// while hostile nodes withhold their votes or view changes.
     fn measure_awaited_latency(&self) -> Option<Duration> {
-        let latencies = self.measure_latencies().zip(self.committee.nodes());
+        let latencies = self.measure_latencies().zip(self.env.committee.nodes());
         let (latency, node) = latencies.max()?;
         let is_all_prepared = |cut: &Cut| {
             let heights = cut.0.iter().map(|tip| tip.height);
-            self.watchdog.measure_age_above(heights, self.now.uptime) < DEADLINE
+            self.watchdog.measure_age_above(heights, self.env.uptime()) < DEADLINE
         };
         (self.is_awaiting_view_changes() || is_all_prepared(self.master().find_cut_awaiting(node)?))
             .then_some(latency?.min(MAX_ROUND_TRIP))
@@ -159,14 +159,14 @@ impl Replica {
 
     pub(crate) fn build_cooldown_record(&self) -> JournalRecord {
         JournalRecord::Cooldown {
-            remaining_ms: convert_to_ms(self.watchdog.get_cooldown_remaining(self.now.uptime)),
+            remaining_ms: convert_to_ms(self.watchdog.get_cooldown_remaining(self.env.uptime())),
             is_pending: self.watchdog.is_cooldown_pending(),
         }
     }
 
     pub(crate) fn journal_cooldown(&mut self) {
         let record = self.build_cooldown_record();
-        self.outbox.journal_records.push(record);
+        self.outbox.push_journal_record(record);
     }
 
     /// W3: hostile voters must not be able to make the backups outrun a correct master. Beside a slow
@@ -195,13 +195,13 @@ impl Replica {
     /// could stop the backups through one node.
     fn update_master_stall(&mut self) {
         let is_acceptable = !self.holds_expiring_proposal();
-        let unproposed_age = self.watchdog.measure_unproposed_age(self.now.uptime);
+        let unproposed_age = self.watchdog.measure_unproposed_age(self.env.uptime());
         let lowest = (self.replacement.disk_latency)
-            .saturating_sub(self.config.tick_interval * DISK_LATENCY_FALL_FACTOR);
+            .saturating_sub(self.env.config.tick_interval * DISK_LATENCY_FALL_FACTOR);
         let excess_latency = self.watchdog.get_excess_latency();
         // The second slow sync counts while it lasts, since fast ones may follow it before the next tick.
         let ongoing_duration =
-            (self.commits.get_wait(self.now.uptime)).min(self.commits.last_duration);
+            (self.commits.get_wait(self.env.uptime())).min(self.commits.last_duration);
         let lasting_duration = self.commits.get_lasting_duration().max(ongoing_duration);
         let lasting_latency = lowest.max(lasting_duration * 2).min(excess_latency);
         self.replacement.disk_latency = lasting_latency;
@@ -212,11 +212,11 @@ impl Replica {
         self.replacement.has_slow_voter = is_acceptable
             && !self
                 .watchdog
-                .get_cooldown_remaining(self.now.uptime)
+                .get_cooldown_remaining(self.env.uptime())
                 .is_zero()
             && unproposed_age < STALL_TIMEOUT
             && self.measure_latencies().flatten().max() > Some(STALL_TIMEOUT);
-        let (master, uptime) = (self.master(), self.now.uptime);
+        let (master, uptime) = (self.master(), self.env.uptime());
         let (voted_height, committed_height) =
             (master.votes().prepare.height, master.committed_height());
         let is_uncommitted = |(height, _): &(Height, Duration)| *height > committed_height;
@@ -228,6 +228,6 @@ impl Replica {
         state.is_master_stalled = is_acceptable && wait >= STALL_TIMEOUT;
         let pacing_factor = wait.div_duration_f64(PACING_START);
         state.proposal_interval =
-            (self.config.proposal_interval.mul_f64(pacing_factor)).min(STALL_TIMEOUT);
+            (self.env.config.proposal_interval.mul_f64(pacing_factor)).min(STALL_TIMEOUT);
     }
 }

@@ -11,8 +11,9 @@ use dimora_watchdog::verify_evidence;
 
 use super::complaints::LIFETIME;
 use crate::api::{Event, Recipient};
+use crate::environment::MessageResult;
 use crate::journal::JournalRecord;
-use crate::replica::{MessageResult, Replica};
+use crate::replica::Replica;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -46,7 +47,7 @@ impl Replica {
 
     /// Acts on the content of a [`JournalRecord::Proof`], when it is written and at a start.
     pub(crate) fn set_proof(&mut self, evidence: Arc<Evidence>) {
-        let uptime = self.now.uptime;
+        let uptime = self.env.uptime();
         match evidence.proof {
             Proof::Complaints(_) => {
                 self.replacement.complaint_vote = Some(ComplaintVote {
@@ -60,7 +61,7 @@ impl Replica {
                 // If the view has outlived the complaints, this proof is what ends it. The journal
                 // does not show their age.
                 self.replacement.complaint_vote.take_if(|vote| {
-                    self.role == Role::Starting || uptime >= vote.renewed_at + LIFETIME
+                    self.env.role == Role::Starting || uptime >= vote.renewed_at + LIFETIME
                 });
                 self.replacement.proof = Some((evidence, uptime));
             }
@@ -69,17 +70,17 @@ impl Replica {
 
     fn journal_proof(&mut self, evidence: Evidence) {
         let evidence = Arc::new(evidence);
-        let journal = &mut self.outbox.journal_records;
-        journal.push(JournalRecord::Proof(evidence.clone()));
+        self.outbox
+            .push_journal_record(JournalRecord::Proof(evidence.clone()));
         self.set_proof(evidence);
     }
 
     /// A commit after the complaints have ended shows that the view has outlived them. Time alone
     /// does not, since the end of the view may wait for an outage.
     pub(super) fn expire_complaint_vote(&mut self) {
-        let (view, uptime) = (self.master().view().master, self.now.uptime);
+        let (view, uptime) = (self.master().view().master, self.env.uptime());
         let committed_height = self.master().committed_height();
-        let can_hear_quorum = self.role == Role::Voting && self.has_quorum();
+        let can_hear_quorum = self.env.is_voting() && self.env.has_quorum;
         self.replacement.complaint_vote.take_if(|vote| {
             if !can_hear_quorum {
                 vote.renewed_at = uptime;
@@ -110,7 +111,7 @@ impl Replica {
 
     /// Repeats the proof until the view ends. If it were lost, this node's vote would stand alone.
     pub(super) fn send_proof(&mut self) {
-        let (view, uptime) = (self.master().view().master, self.now.uptime);
+        let (view, uptime) = (self.master().view().master, self.env.uptime());
         if let Some((evidence, send_at)) = &mut self.replacement.proof
             && evidence.view == view
             && *send_at <= uptime
@@ -131,14 +132,14 @@ impl Replica {
         if evidence.view != votes.view.master {
             return;
         }
-        let (has_proof, uptime) = (self.get_current_proof().is_some(), self.now.uptime);
+        let (has_proof, uptime) = (self.get_current_proof().is_some(), self.env.uptime());
         let vote = (self.replacement.complaint_vote.as_mut())
             .filter(|vote| !is_proof && vote.evidence.view == evidence.view);
         let is_renewal = vote.map(|vote| vote.renewed_at = uptime).is_some();
         if has_voted && (has_proof || is_renewal) {
             return;
         }
-        let Ok(verdict) = verify_evidence(&evidence, &self.committee) else {
+        let Ok(verdict) = verify_evidence(&evidence, &self.env.committee) else {
             return;
         };
         if self.vote_for_view(InstanceId::MASTER, evidence.view.next().into()) {
@@ -160,11 +161,11 @@ impl Replica {
             .or(self.get_current_proof())
             .map(|evidence| evidence.proof.clone());
         let complaints = self.list_live_complaints();
-        let own_complaint = complaints.iter().find(|it| it.signer() == self.node);
+        let own_complaint = complaints.iter().find(|it| it.signer() == self.env.node);
         if accepted.is_none() && own_complaint.is_none() {
             return;
         }
-        let endorsement = self.sign(Endorsement {
+        let endorsement = self.env.sign(Endorsement {
             view,
             cause: accepted.as_ref().map(Proof::get_cause),
             finding: own_complaint.map(|it| it.finding.clone()),
@@ -179,17 +180,17 @@ impl Replica {
         let unordered = &mut self.replacement.unordered_evidence;
         unordered.insert(evidence.view, evidence.clone());
         // A view needs no commit to end, so only one round of the succession is kept (T4).
-        if unordered.len() > self.committee.node_count() {
+        if unordered.len() > self.env.committee.node_count() {
             unordered.pop_first();
         }
         let (submitter, operation) = (
-            Submitter::Node(self.node),
+            Submitter::Node(self.env.node),
             Operation::RecordEvidence(Arc::unwrap_or_clone(evidence)),
         );
         let request = SignedRequest::sign(
-            self.committee.cluster_id(),
+            self.env.committee.cluster_id(),
             submitter,
-            &self.key,
+            &self.env.key,
             &operation,
         );
         self.queue_request(Arc::new(
@@ -202,8 +203,8 @@ impl Replica {
             return;
         }
         for request in block.requests() {
-            if request.submitter() == Submitter::Node(self.node)
-                && request.public_key() == self.key.public_key()
+            if request.submitter() == Submitter::Node(self.env.node)
+                && request.public_key() == self.env.key.public_key()
                 && let Operation::RecordEvidence(evidence) = request.decode_operation()
             {
                 self.replacement.unordered_evidence.remove(&evidence.view);

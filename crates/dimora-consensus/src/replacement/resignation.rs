@@ -17,17 +17,17 @@ const CERTIFICATE_TIMEOUT: Duration = Duration::from_millis(500);
 impl Replica {
     /// Hands the master over on the owner's request, if this node leads it.
     pub(crate) fn resign(&mut self) {
-        self.end_own_view(|replica, view| Proof::Handover(replica.sign(Resignation { view })));
+        self.end_own_view(|replica, view| Proof::Handover(replica.env.sign(Resignation { view })));
     }
 
     pub(crate) fn resign_with_reason(&mut self, reason: ResignationReason) {
         self.end_own_view(|replica, view| {
-            Proof::Resignation(replica.sign(ForcedResignation { view, reason }))
+            Proof::Resignation(replica.env.sign(ForcedResignation { view, reason }))
         });
     }
 
     fn end_own_view(&mut self, sign_proof: impl FnOnce(&Self, View) -> Proof) {
-        if self.master().primary() == self.node {
+        if self.master().primary() == self.env.node {
             let view = self.master().view().master;
             let proof = sign_proof(self, view);
             self.vote_on_evidence(Evidence { view, proof });
@@ -37,9 +37,9 @@ impl Replica {
     /// A restart loses the lanes' certificates, and a forked lane cannot form them again. A new key
     /// voids the unprepared proposals. Otherwise this never fires: a primary keeps the proofs of its tips.
     pub(super) fn resign_if_chain_is_unprovable(&mut self) {
-        let uptime = self.now.uptime;
-        let is_unproven = self.master().primary() == self.node
-            && self.has_quorum()
+        let uptime = self.env.uptime();
+        let is_unproven = self.master().primary() == self.env.node
+            && self.env.has_quorum
             && (self.lacks_certificate() || self.holds_retiring_proposal());
         let since = &mut self.replacement.unproven_since;
         *since = since.or(Some(uptime)).filter(|_| is_unproven);

@@ -7,9 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{
-    Batch, MAX_BATCH_REQUEST_COUNT, NodeId, PeerMessage, Role, SignedRequest, Submitter,
-};
+use dimora_types::{Batch, MAX_BATCH_REQUEST_COUNT, NodeId, PeerMessage, SignedRequest, Submitter};
 
 use super::Replica;
 use super::resends::Stage;
@@ -68,13 +66,13 @@ impl Replica {
         is_resend: bool,
     ) -> Admission {
         // The status reports the same count, so a node that shows a quorum also admits requests.
-        let voting_node_count = self.count_voting_nodes(self.now.uptime);
-        if self.is_halted
-            || self.role != Role::Voting
-            || voting_node_count < self.committee.quorum()
+        let voting_node_count = self.count_voting_nodes(self.env.uptime());
+        if self.outbox.is_halted()
+            || !self.env.is_voting()
+            || voting_node_count < self.env.committee.quorum()
         {
             return Admission::Unavailable {
-                role: self.role,
+                role: self.env.role,
                 voting_node_count,
             };
         }
@@ -86,20 +84,20 @@ impl Replica {
             return Admission::AlreadyCertified;
         }
         // L5: only this node's own lane counts, so the other lanes cannot make it refuse a bank.
-        let lane = &self.lanes[self.node.index()];
+        let lane = &self.lanes[self.env.node.index()];
         let (submitter, byte_count) = (request.submitter(), request.encoded_len());
         let unsealed_bytes = self.admission.queued_bytes + self.resends.held_bytes();
         let sealed_bytes = lane.store.pending_bytes() + lane.pacing.count_unexecuted_bytes();
-        if sealed_bytes + unsealed_bytes + byte_count > self.config.lane_budget_bytes
+        if sealed_bytes + unsealed_bytes + byte_count > self.env.config.lane_budget_bytes
             || !(self.admission_window).try_admit_request(submitter, byte_count, unsealed_bytes)
         {
             return Admission::Overloaded;
         }
         match stage {
             Some(_) => {
-                let own_delay = self.congestion.get_queueing_delay(self.now.uptime);
+                let own_delay = self.congestion.get_queueing_delay(self.env.uptime());
                 self.resends
-                    .hold_request(request, own_delay, self.now.uptime);
+                    .hold_request(request, own_delay, self.env.uptime());
             }
             None => self.queue_request(request),
         }
@@ -118,12 +116,12 @@ impl Replica {
             self.replies.executed_height(),
             durable_height,
             greatest_count,
-            self.now.uptime,
+            self.env.uptime(),
         );
         for lane in &mut self.lanes {
-            let held_count = lane.measure_held_operations(self.now.uptime);
+            let held_count = lane.measure_held_operations(self.env.uptime());
             lane.pacing.limit = Load {
-                bytes: self.config.lane_budget_bytes,
+                bytes: self.env.config.lane_budget_bytes,
                 operation_count: (share + held_count).min(self.execution_share.get_max_share()),
             };
         }
@@ -132,7 +130,7 @@ impl Replica {
 
     /// The time to this node's own certificates covers its links, and its peers' disks and verifiers.
     fn limit_lane_rates(&mut self) {
-        let uptime = self.now.uptime;
+        let uptime = self.env.uptime();
         let delay = (self.congestion.get_queueing_delay(uptime))
             .max(self.commits.get_wait(uptime))
             .saturating_sub(DELAY_ALLOWANCE)
@@ -140,26 +138,26 @@ impl Replica {
         let lanes = self.lanes.iter_mut();
         let mut accounts: Vec<_> = lanes.map(|lane| &mut lane.pacing.rate_account).collect();
         self.lane_rate
-            .update_accounts(&mut accounts, self.node.index(), delay, uptime);
+            .update_accounts(&mut accounts, self.env.node.index(), delay, uptime);
     }
 
     pub(super) fn release_held_resends(&mut self) {
         for request in self
             .resends
-            .take_overdue_requests(&self.lanes, self.now.uptime)
+            .take_overdue_requests(&self.lanes, self.env.uptime())
         {
             self.queue_request(request);
         }
     }
 
     pub(crate) fn queue_request(&mut self, request: Arc<SignedRequest>) {
-        (self.admission).push_request(request, self.node, self.config.lane_budget_bytes);
+        (self.admission).push_request(request, self.env.node, self.env.config.lane_budget_bytes);
     }
 
     /// Queues those requests of an abandoned batch that this node has admitted or is awaiting.
     pub(super) fn requeue_requests(&mut self, batch: &Batch) {
         for request in batch.requests() {
-            if self.resends.forget_request(request) || batch.lane() == self.node {
+            if self.resends.forget_request(request) || batch.lane() == self.env.node {
                 self.queue_request(request.clone());
             }
         }
@@ -167,50 +165,55 @@ impl Replica {
 
     /// Returns the uptime at which this node next seals a batch, if it has a reason to.
     pub(super) fn get_seal_deadline(&self) -> Option<Duration> {
-        let lane = &self.lanes[self.node.index()];
-        lane.get_batch_parent(&self.config)?;
-        if self.role != Role::Voting || !self.has_quorum() {
+        let lane = &self.lanes[self.env.node.index()];
+        lane.get_batch_parent(&self.env.config)?;
+        if !self.env.is_voting() || !self.env.has_quorum {
             return None;
         }
         let sealed_at = self.admission.sealed_at;
         if !self.admission.requests.is_empty() {
-            return Some(sealed_at + self.config.batch_interval);
+            return Some(sealed_at + self.env.config.batch_interval);
         }
         // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
         // keeps ledger time current. The voting nodes' turns are staggered, so that one usually suffices.
         let undelivered_count = lane.tip().height - lane.store.delivered().height;
-        if self.announcements.are_heartbeats_requested
-            && undelivered_count < self.config.lane_window
-        {
-            return Some(sealed_at + self.config.batch_interval);
+        if self.env.are_heartbeats_requested && undelivered_count < self.env.config.lane_window {
+            return Some(sealed_at + self.env.config.batch_interval);
         }
-        let interval = self.config.heartbeat_interval;
-        let earlier_nodes = self.peers.iter().take(self.node.index());
+        let interval = self.env.config.heartbeat_interval;
+        let earlier_nodes = self.peers.iter().take(self.env.node.index());
         let rank = earlier_nodes
-            .filter(|(_, peer)| peer.is_voting(self.now.uptime))
+            .filter(|(_, peer)| peer.is_voting(self.env.uptime()))
             .count();
         let idle_limit = interval + interval / 4 * rank as u32;
-        let is_idle = self.now.uptime > self.admission.delivered_at + idle_limit;
+        let is_idle = self.env.uptime() > self.admission.delivered_at + idle_limit;
         (is_idle && undelivered_count == 0).then_some(sealed_at + interval)
     }
 
     /// Seals the queued requests into batches, or one empty batch if there are none.
     pub(super) fn seal_batches(&mut self) {
-        self.admission.sealed_at = self.now.uptime;
-        while let Some(parent) = self.lanes[self.node.index()].get_batch_parent(&self.config) {
-            let free_bytes = self.lanes[self.node.index()].count_free_bytes(&self.config);
+        self.admission.sealed_at = self.env.uptime();
+        while let Some(parent) =
+            self.lanes[self.env.node.index()].get_batch_parent(&self.env.config)
+        {
+            let free_bytes = self.lanes[self.env.node.index()].count_free_bytes(&self.env.config);
             let requests = self.admission.take_batch_requests(free_bytes);
-            let batch = self.sign(Batch::new(self.node, parent, self.now.wall, requests));
+            let batch = self.env.sign(Batch::new(
+                self.env.node,
+                parent,
+                self.env.now.wall,
+                requests,
+            ));
             let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
-            stored.persist(&mut self.outbox.writes.batches);
+            stored.persist(&mut self.outbox.writes_mut().batches);
             (self.admission_window).record_batch(
                 batch.height(),
                 stored.size_bytes(),
-                self.now.uptime,
+                self.env.uptime(),
             );
             self.store_batch(stored);
             self.congestion
-                .record_batch(batch.height(), self.now.uptime);
+                .record_batch(batch.height(), self.env.uptime());
             self.outbox
                 .send_after_commit(Recipient::All, PeerMessage::Batch(batch));
             if self.admission.requests.is_empty() {

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Cut, InstanceId, PeerMessage, Phase, Proof, Proposal, ProposalCertificate, Role, RuleVersion,
+    Cut, InstanceId, PeerMessage, Phase, Proof, Proposal, ProposalCertificate, RuleVersion,
     SignedProposal, Tip,
 };
 
+use super::Replica;
 use super::time::AcceptedTimes;
-use super::{MessageResult, Replica};
 use crate::api::{CutContext, CutPolicy, Recipient};
 use crate::committed::CommitProof;
+use crate::environment::MessageResult;
 use crate::instance::Instance;
 
 pub struct Proposer {
@@ -39,13 +40,14 @@ impl Proposer {
 
 impl Replica {
     pub(super) fn handle_proposal(&mut self, proposal: Arc<SignedProposal>) -> MessageResult {
-        if !proposal.is_authentic(&self.committee) {
+        if !proposal.is_authentic(&self.env.committee) {
             return self
+                .env
                 .check_revoked_signers("invalid proposal", |keys| proposal.is_authentic(keys));
         }
         self.check_contradiction(&proposal);
         // After its revocation a proposal could not be relayed, so a retiring key adds none.
-        if !proposal.is_under_retiring_key(&self.committee) {
+        if !proposal.is_under_retiring_key(&self.env.committee) {
             self.instances[proposal.instance.index()].insert_proposal(proposal);
         }
         Ok(())
@@ -68,17 +70,21 @@ impl Replica {
         if !instance.is_new_certificate(phase, &certificate.proposal) {
             return Ok(());
         }
-        if !certificate.verify(phase, &self.committee) {
-            return self.check_revoked_signers("invalid proposal certificate", |keys| {
-                certificate.verify(phase, keys)
-            });
+        if !certificate.verify(phase, &self.env.committee) {
+            return self
+                .env
+                .check_revoked_signers("invalid proposal certificate", |keys| {
+                    certificate.verify(phase, keys)
+                });
         }
         // Correct nodes have voted in the certificate's view, so a quorum has voted to enter it.
         self.enter_view(id, view);
         self.check_contradiction(&certificate.proposal);
         if self.holds_retiring_key(&certificate)
             || (phase == Phase::Prepare
-                && !self.key_lease.admits_lock(&certificate, &self.committee))
+                && !self
+                    .key_lease
+                    .admits_lock(&certificate, &self.env.committee))
         {
             self.announce_new_view();
             return Ok(());
@@ -95,7 +101,7 @@ impl Replica {
     /// have revoked that key in a block that this node lacks, so the rule for locks applies to commits too.
     pub(super) fn holds_retiring_key(&self, certificate: &ProposalCertificate) -> bool {
         let instance = &self.instances[certificate.proposal.instance.index()];
-        !instance.may_adopt_lock(certificate, &self.committee)
+        !instance.may_adopt_lock(certificate, &self.env.committee)
     }
 
     fn adopt_certificate(&mut self, phase: Phase, certificate: Arc<ProposalCertificate>) {
@@ -122,19 +128,25 @@ impl Replica {
                 .map(|(tip, lane)| tip.height.min(lane.certified().height))
                 .collect();
             self.watchdog
-                .record_commit(proposal.instance, &heights, self.now.uptime);
+                .record_commit(proposal.instance, &heights, self.env.uptime());
         }
     }
 
     pub(super) fn advance_instances(&mut self) {
-        for id in self.committee.instances() {
+        for id in self.env.committee.instances() {
             let admits_time = |tip, time| {
                 let max_delay = self.watchdog.get_excess_latency();
-                let delay = (self.proposer.accepted_times).measure_delay(tip, self.now.uptime);
-                (self.peers.read_clocks(&self.committee, self.node, self.now))
-                    .admits_time(time, delay.min(max_delay))
+                let delay = (self.proposer.accepted_times).measure_delay(tip, self.env.uptime());
+                (self
+                    .peers
+                    .read_clocks(&self.env.committee, self.env.node, self.env.now))
+                .admits_time(time, delay.min(max_delay))
             };
-            self.instances[id.index()].accept_proposals(&self.lanes, admits_time, self.now.uptime);
+            self.instances[id.index()].accept_proposals(
+                &self.lanes,
+                admits_time,
+                self.env.uptime(),
+            );
             if id.is_master() {
                 self.check_accepted_times();
                 self.report_accepted_proposal();
@@ -146,17 +158,15 @@ impl Replica {
                 let is_counted = |statement: &_| {
                     !id.is_master()
                         || phase == Phase::Commit
-                        || (self.key_lease).admits_prepare(statement, view, &self.committee)
+                        || (self.key_lease).admits_prepare(statement, view, &self.env.committee)
                 };
                 if let Some(certificate) = instance.form_certificate(phase, is_counted) {
                     self.adopt_certificate(phase, certificate);
                 }
             }
             let is_suspended = !id.is_master() && self.are_backup_votes_suspended(id);
-            if self.role == Role::Voting && !is_suspended && self.instances[id.index()].cast_votes()
-            {
-                self.commits.has_new_votes = true;
-                self.commits.has_master_votes |= id.is_master();
+            if self.env.is_voting() && !is_suspended && self.instances[id.index()].cast_votes() {
+                self.outbox.record_vote(id);
             }
         }
     }
@@ -178,13 +188,13 @@ impl Replica {
         if let Some(proposal) = counted.filter(|it| it.view == master.view()) {
             self.proposer.reported_tip = proposal.tip();
             self.watchdog
-                .record_proposal(&proposal.cut.heights(), self.now.uptime);
+                .record_proposal(&proposal.cut.heights(), self.env.uptime());
         }
     }
 
     /// Returns when this node next proposes in `instance`, if it leads it and may have something new.
     pub(super) fn get_proposal_deadline(&self, instance: &Instance) -> Option<Duration> {
-        if self.role != Role::Voting || instance.primary() != self.node {
+        if !self.env.is_voting() || instance.primary() != self.env.node {
             return None;
         }
         let (parent, cut) = instance.get_proposal_parent()?;
@@ -192,21 +202,22 @@ impl Replica {
         let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
             || !self.unchecked_statements.is_empty()
             || instance.get_required_heights(parent.height).is_some()
-            || self.announcements.are_heartbeats_requested;
+            || self.env.are_heartbeats_requested;
         let pause = (self.replacement.proposal_interval * u32::from(instance.id().is_master()))
-            .saturating_sub(self.config.proposal_interval);
+            .saturating_sub(self.env.config.proposal_interval);
         has_work.then(|| self.proposer.ready_at[instance.id().index()] + pause)
     }
 
     pub(super) fn propose_cuts(&mut self) {
-        for id in self.committee.instances() {
+        for id in self.env.committee.instances() {
             let deadline = self.get_proposal_deadline(&self.instances[id.index()]);
-            if deadline.is_none_or(|deadline| deadline > self.now.uptime) {
+            if deadline.is_none_or(|deadline| deadline > self.env.uptime()) {
                 continue;
             }
-            self.proposer.ready_at[id.index()] = self.now.uptime + self.config.proposal_interval;
+            self.proposer.ready_at[id.index()] =
+                self.env.uptime() + self.env.config.proposal_interval;
             if let Some(proposal) = self.build_proposal(id) {
-                let proposal = self.sign(proposal);
+                let proposal = self.env.sign(proposal);
                 let instance = &mut self.instances[id.index()];
                 instance.insert_own_proposal(proposal.clone());
                 self.outbox
@@ -228,7 +239,7 @@ impl Replica {
                 parent: parent_cut,
                 required_heights: required_heights.as_deref(),
                 get_batch: &|lane, height| self.lanes.get(lane.index())?.store.get(height).cloned(),
-                now: self.now,
+                now: self.env.now,
             };
             policy.limit_heights(&context, &mut heights);
         }
@@ -244,7 +255,7 @@ impl Replica {
             Some(required) => (self.lanes.iter().zip(&parent_cut.0).zip(required))
                 .all(|((lane, old), height)| lane.certified().height.max(old.height) >= height),
             // A recovery waits for a number of proposals, which then need not wait for the lanes.
-            None => cut != *parent_cut || self.announcements.are_heartbeats_requested,
+            None => cut != *parent_cut || self.env.are_heartbeats_requested,
         };
         is_useful.then(|| Proposal {
             rule_version: RuleVersion::CURRENT,

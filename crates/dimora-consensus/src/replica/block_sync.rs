@@ -124,12 +124,12 @@ fn get_voted_height(progress: &Progress) -> Height {
 
 impl Replica {
     pub(super) fn sync_blocks(&mut self) {
-        let (uptime, height) = (self.now.uptime, self.delivery.height());
+        let (uptime, height) = (self.env.uptime(), self.delivery.height());
         let claims = (self.peers.get_responsive(uptime)).map(|(_, it)| get_voted_height(it));
-        let target = find_nth_highest(claims, self.committee.weak_quorum()).unwrap_or(0);
+        let target = find_nth_highest(claims, self.env.committee.weak_quorum()).unwrap_or(0);
         let is_behind = (self.peers.get_responsive(uptime)).any(|(_, it)| it.block_height > height);
         let is_waiting = is_behind && !self.is_execution_busy();
-        let needs_ranges = target > height + START_DISTANCE.min(self.config.proposal_window);
+        let needs_ranges = target > height + START_DISTANCE.min(self.env.config.proposal_window);
         let needs_proposals =
             needs_ranges && self.is_before_revocation() && self.delivery.is_missing(height + 1);
         let sync = &mut self.block_sync;
@@ -142,10 +142,10 @@ impl Replica {
         if !is_behind {
             sync.wait_totals.fill(Duration::ZERO);
         } else if is_waiting && let Some(peer) = oldest_source {
-            sync.charge_wait(peer, self.config.tick_interval);
+            sync.charge_wait(peer, self.env.config.tick_interval);
         }
-        sync.is_far_behind =
-            target.max(self.delivery.committed_height()) > height + 2 * self.config.proposal_window;
+        sync.is_far_behind = target.max(self.delivery.committed_height())
+            > height + 2 * self.env.config.proposal_window;
         let has_advanced = match sync.ranges.front() {
             Some((last_height, _)) => *last_height <= height,
             None => sync.waiting_since.0 < height,
@@ -189,13 +189,13 @@ impl Replica {
     /// Returns true if the next blocks' certificates may need a revoked key. The end of a range would then
     /// be discarded, so the node first fetches the proposals, and then only ranges that those prove.
     fn is_before_revocation(&self) -> bool {
-        self.delivery.height() < self.committee.last_revoked_height()
+        self.delivery.height() < self.env.committee.last_revoked_height()
     }
 
     /// All outstanding ranges fit in half of what one lane may hold.
     fn get_range_length(&self) -> Height {
         let range_bytes =
-            TARGET_RANGE_BYTES.min(2 * self.config.lane_budget_bytes / MAX_RANGE_COUNT);
+            TARGET_RANGE_BYTES.min(2 * self.env.config.lane_budget_bytes / MAX_RANGE_COUNT);
         let length = range_bytes / self.delivery.mean_block_bytes().max(1);
         length.clamp(1, usize::from(MAX_BLOCK_FETCH_COUNT)) as Height
     }
@@ -267,7 +267,7 @@ impl Replica {
         is_eligible: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let sync = &self.block_sync;
-        let (peer, _) = (self.peers.get_responsive(self.now.uptime))
+        let (peer, _) = (self.peers.get_responsive(self.env.uptime()))
             .filter(|(node, progress)| {
                 (progress.first_block_height..=progress.block_height).contains(&required_height)
                     && is_eligible(*node)
@@ -280,7 +280,7 @@ impl Replica {
 
     fn request_range(&mut self, peer: NodeId, first_height: Height, last_height: Height) {
         let fetch = Fetch::Blocks {
-            id: (self.peers[peer].flow_control).open_block_fetch(self.now.uptime),
+            id: (self.peers[peer].flow_control).open_block_fetch(self.env.uptime()),
             first_height,
             count: (last_height - first_height + 1) as u16,
             filter: self.delivery.build_batch_filter(last_height, &self.lanes),

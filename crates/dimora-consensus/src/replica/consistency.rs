@@ -39,7 +39,12 @@ impl Replica {
             return;
         };
         self.view_changes.relayed_view = master.view();
-        let tips: Vec<_> = self.committee.nodes().zip(proposal.cut.heights()).collect();
+        let tips: Vec<_> = self
+            .env
+            .committee
+            .nodes()
+            .zip(proposal.cut.heights())
+            .collect();
         let certificates = build_tip_certificates(&self.lanes, &tips).into_iter();
         let messages = [PeerMessage::NewView(new_view.clone())]
             .into_iter()

@@ -39,7 +39,7 @@ impl Diagnosis {
 
 impl Replica {
     pub(super) fn update_diagnosis(&mut self) {
-        let (previous, uptime) = (std::mem::take(&mut self.diagnosis.0), self.now.uptime);
+        let (previous, uptime) = (std::mem::take(&mut self.diagnosis.0), self.env.uptime());
         for (node, problem) in self.find_conditions() {
             let key = (problem.kind(), node);
             let known = previous.get(&key);
@@ -57,40 +57,41 @@ impl Replica {
         }
         let responsive = self.peers.get_responsive(uptime);
         let versions = responsive.map(|(_, progress)| progress.rule_version);
-        if let Some(version) = find_nth_highest(versions, self.committee.weak_quorum())
+        if let Some(version) = find_nth_highest(versions, self.env.committee.weak_quorum())
             && version > RuleVersion::CURRENT as u8
             && let Err(error) = RuleVersion::try_from(version)
         {
-            self.halt(HaltReason::RuleVersion(error));
+            self.outbox.halt(HaltReason::RuleVersion(error));
         }
     }
 
     fn find_conditions(&self) -> Vec<(NodeId, Problem)> {
-        let (clocks, uptime) = (self.read_clocks(self.now), self.now.uptime);
-        let peer_clocks = (self.peers.iter())
-            .filter_map(|(node, peer)| Some((node, peer.estimate_clock(self.node, self.now)?)));
+        let (clocks, uptime) = (self.read_clocks(self.env.now), self.env.uptime());
+        let peer_clocks = (self.peers.iter()).filter_map(|(node, peer)| {
+            Some((node, peer.estimate_clock(self.env.node, self.env.now)?))
+        });
         let mut conditions = Vec::new();
-        for (node, clock) in peer_clocks.chain([(self.node, self.now.wall)]) {
+        for (node, clock) in peer_clocks.chain([(self.env.node, self.env.now.wall)]) {
             if let Some(offset_ms) = clocks.find_clock_error_ms(clock) {
                 conditions.push((node, Problem::WrongClock { node, offset_ms }));
             }
         }
         let witness_count = (self.peers.get_responsive(uptime))
-            .filter(|(_, progress)| progress.duplicated_nodes.contains(&self.node))
+            .filter(|(_, progress)| progress.duplicated_nodes.contains(&self.env.node))
             .count();
-        let own = (witness_count >= self.committee.weak_quorum()).then_some(self.node);
+        let own = (witness_count >= self.env.committee.weak_quorum()).then_some(self.env.node);
         for node in self.list_duplicated_peers().into_iter().chain(own) {
             conditions.push((node, Problem::DuplicateProcess { node }));
         }
         if let Some(height) = self.find_pruned_height().or(self.find_lost_height()) {
-            conditions.push((self.node, Problem::BlockUnavailable { height }));
+            conditions.push((self.env.node, Problem::BlockUnavailable { height }));
         }
         conditions
     }
 
     pub(super) fn list_duplicated_peers(&self) -> Vec<NodeId> {
         (self.peers.iter())
-            .filter(|(_, peer)| peer.processes.has_second_process(self.now.uptime))
+            .filter(|(_, peer)| peer.processes.has_second_process(self.env.uptime()))
             .map(|(node, _)| node)
             .collect()
     }
@@ -98,24 +99,24 @@ impl Replica {
     /// Returns the next height if it is committed, and stays out of the logs of this node and of 2f peers.
     /// Restores that keep the journals can leave a block in none but the replaced directories.
     fn find_lost_height(&self) -> Option<Height> {
-        let (height, uptime) = (self.delivery.height(), self.now.uptime);
+        let (height, uptime) = (self.delivery.height(), self.env.uptime());
         let lacking_count = (self.peers.get_responsive(uptime))
             .filter(|(_, progress)| progress.block_height <= height)
             .count();
         let is_overdue = self.delivery.committed_height() > height
             && !self.is_execution_busy()
             && uptime >= self.admission.delivered_at + DELIVERY_TIMEOUT;
-        (is_overdue && lacking_count + 1 >= self.committee.quorum()).then_some(height + 1)
+        (is_overdue && lacking_count + 1 >= self.env.committee.quorum()).then_some(height + 1)
     }
 
     /// A peer that claims the next block and withholds it must not hide the cause. So it suffices
     /// that f+1 peers have pruned that block, and that no other has supplied it.
     fn find_pruned_height(&self) -> Option<Height> {
         let next_height = self.delivery.height() + 1;
-        let pruned_count = (self.peers.get_responsive(self.now.uptime))
+        let pruned_count = (self.peers.get_responsive(self.env.uptime()))
             .filter(|(_, progress)| progress.first_block_height > next_height)
             .count();
-        (pruned_count >= self.committee.weak_quorum() && self.block_sync.has_received_nothing())
+        (pruned_count >= self.env.committee.weak_quorum() && self.block_sync.has_received_nothing())
             .then_some(next_height)
     }
 }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Height, Role};
+use dimora_types::Height;
 
 use super::Replica;
 
@@ -24,8 +24,8 @@ pub struct ForkDetector {
 impl Replica {
     pub(super) fn advance_epochs(&mut self) {
         let is_own_epoch_over = self.check_own_epoch();
-        for (owner, lane) in self.committee.nodes().zip(&mut self.lanes) {
-            let is_requested = if owner == self.node {
+        for (owner, lane) in self.env.committee.nodes().zip(&mut self.lanes) {
+            let is_requested = if owner == self.env.node {
                 is_own_epoch_over
             } else {
                 // Otherwise an owner could abandon a batch on which resends have waited for seconds.
@@ -37,10 +37,10 @@ impl Replica {
                             Some(statement.acks[owner.index()].stored) == lane.get_next_origin()
                         })
             };
-            if is_requested && self.role == Role::Voting && lane.ack_next_origin() {
-                self.commits.has_new_votes = true;
+            if is_requested && self.env.is_voting() && lane.ack_next_origin() {
+                self.outbox.request_statement();
             }
-            lane.certify_next_origin(self.peers.get_statements(), &self.committee);
+            lane.certify_next_origin(self.peers.get_statements(), &self.env.committee);
         }
         self.report_certified_heights();
         self.requeue_abandonable_resends();
@@ -49,9 +49,9 @@ impl Replica {
     /// A batch of an epoch that is ending may never be ordered, and a hostile primary decides when
     /// that shows. So the resends that wait for one get their own copy now.
     fn requeue_abandonable_resends(&mut self) {
-        for owner in self.committee.nodes() {
+        for owner in self.env.committee.nodes() {
             let lane = &self.lanes[owner.index()];
-            if lane.is_epoch_ending(self.peers.get_statements(), &self.committee) {
+            if lane.is_epoch_ending(self.peers.get_statements(), &self.env.committee) {
                 for request in self.resends.release_uncommitted_requests(owner, lane) {
                     self.queue_request(request);
                 }
@@ -61,13 +61,13 @@ impl Replica {
 
     /// Returns true if this node's own lane needs a new epoch.
     fn check_own_epoch(&mut self) -> bool {
-        let (lane, uptime) = (&self.lanes[self.node.index()], self.now.uptime);
+        let (lane, uptime) = (&self.lanes[self.env.node.index()], self.env.uptime());
         let certified_height = lane.certified().height;
         let has_conflict = (self.peers.get_statements())
-            .any(|statement| lane.conflicts_with(statement.acks[self.node.index()].stored));
+            .any(|statement| lane.conflicts_with(statement.acks[self.env.node.index()].stored));
         let has_floor_ahead = (self.peers.get_responsive(uptime))
-            .any(|(_, progress)| progress.heartbeat_lanes.contains(&self.node));
-        let is_blocked = self.has_quorum()
+            .any(|(_, progress)| progress.heartbeat_lanes.contains(&self.env.node));
+        let is_blocked = self.env.has_quorum
             && lane.own_ack().stored.height > certified_height
             && (has_conflict || has_floor_ahead);
         let blocked = &mut self.fork_detector.blocked;

@@ -7,9 +7,10 @@ use dimora_types::{
     ProposalCertificate, Reply, SignedProposal, admit_certificate, admit_proposal,
 };
 
-use super::{MessageResult, Replica};
+use super::Replica;
 use crate::api::{Effect, Recipient};
 use crate::committed::CommitProof;
+use crate::environment::MessageResult;
 
 /// Half a window of blocks, and at least this many, may be on their way to the disk or in the
 /// executor's queue. With fewer, a node with slow syncs logs less than a quorum may commit (W8).
@@ -21,10 +22,14 @@ impl Replica {
         if let Err(reason) =
             (self.delivery).record_committed(proposal, proof, store, &mut self.lanes)
         {
-            return self.halt(reason);
+            return self.outbox.halt(reason);
         }
         self.report_certified_heights();
-        let (id, heights, uptime) = (InstanceId::MASTER, proposal.cut.heights(), self.now.uptime);
+        let (id, heights, uptime) = (
+            InstanceId::MASTER,
+            proposal.cut.heights(),
+            self.env.uptime(),
+        );
         match proposal.view < self.master().view() {
             true => self.watchdog.record_committed_cut(id, &heights, uptime),
             false => self.watchdog.record_commit(id, &heights, uptime),
@@ -41,7 +46,7 @@ impl Replica {
     /// Returns the master's highest commit certificate, unless it needs a retiring or revoked key.
     pub(super) fn get_trusted_commit(&self) -> Option<&Arc<ProposalCertificate>> {
         self.master().committed().filter(|certificate| {
-            certificate.verify(Phase::Commit, &self.committee)
+            certificate.verify(Phase::Commit, &self.env.committee)
                 && !self.holds_retiring_key(certificate)
         })
     }
@@ -49,7 +54,8 @@ impl Replica {
     /// A proposal's voters are its only source until it is in their logs, however far behind those are.
     fn prune_master_proposals(&mut self) {
         let logged_height = self.get_durable_height();
-        let height = (self.delivery.committed_height()).saturating_sub(self.config.proposal_window);
+        let height =
+            (self.delivery.committed_height()).saturating_sub(self.env.config.proposal_window);
         let master = &mut self.instances[InstanceId::MASTER.index()];
         master.prune_proposals(height.max(logged_height), logged_height);
     }
@@ -65,22 +71,24 @@ impl Replica {
         }
         let admit =
             |committee: &Committee| admit_certificate(committee, proposal, offered.clone()?);
-        let certificate = admit(&self.committee);
+        let certificate = admit(&self.env.committee);
         let inherited = self.delivery.find_inherited_proof(proposal.tip());
         if inherited.is_none()
             && (certificate.as_ref())
-                .is_some_and(|it| !self.key_lease.admits_replies(it, &self.committee))
+                .is_some_and(|it| !self.key_lease.admits_replies(it, &self.env.committee))
         {
             return Ok(());
         }
         let is_attested =
             certificate.is_some() && proposal.height() <= self.get_max_attested_height();
         let Some(proof) = inherited.or(is_attested.then_some(CommitProof::Replies)) else {
-            return self.check_revoked_signers("invalid block certificate", |keys| {
-                offered.is_none() || admit(keys).is_some()
-            });
+            return self
+                .env
+                .check_revoked_signers("invalid block certificate", |keys| {
+                    offered.is_none() || admit(keys).is_some()
+                });
         };
-        admit_proposal(&self.committee, proposal)
+        admit_proposal(&self.env.committee, proposal)
             .map_err(|_| "block without its primary's signature")?;
         if let Some(certificate) = certificate {
             self.replies.record_certificate(certificate);
@@ -102,25 +110,25 @@ impl Replica {
     /// A node that catches up acks nothing, so its unexecuted bytes need the same bound here (L5).
     pub(super) fn is_execution_busy(&self) -> bool {
         let lane_bytes = (self.lanes.iter()).map(|lane| lane.pacing.count_unexecuted_bytes());
-        let limit = MIN_UNEXECUTED_BLOCK_LIMIT.max(self.config.proposal_window / 2);
+        let limit = MIN_UNEXECUTED_BLOCK_LIMIT.max(self.env.config.proposal_window / 2);
         self.delivery.height() >= self.replies.executed_height() + limit
-            || lane_bytes.sum::<usize>() >= self.lanes.len() * self.config.lane_budget_bytes
+            || lane_bytes.sum::<usize>() >= self.lanes.len() * self.env.config.lane_budget_bytes
     }
 
     pub(super) fn deliver_blocks(&mut self) {
         self.record_stored_ancestors();
-        while !self.is_halted && !self.is_execution_busy() {
+        while !self.outbox.is_halted() && !self.is_execution_busy() {
             match self
                 .delivery
-                .deliver_block(&mut self.lanes, &mut self.outbox.writes)
+                .deliver_block(&mut self.lanes, self.outbox.writes_mut())
             {
                 Ok(Some(block)) => {
-                    self.admission.delivered_at = self.now.uptime;
+                    self.admission.delivered_at = self.env.uptime();
                     self.forget_ordered_evidence(&block);
                     self.resends.record_block(block);
                 }
                 Ok(None) => break,
-                Err(reason) => return self.halt(reason),
+                Err(reason) => return self.outbox.halt(reason),
             }
             for index in 0..self.lanes.len() {
                 for batch in self.lanes[index].store.take_abandoned() {
@@ -149,10 +157,10 @@ impl Replica {
     /// T1: signs the headers of the executed blocks that a commit certificate covers, under confirmed keys.
     fn send_replies(&mut self) {
         let signable_height = self.update_signable_height();
-        while !self.is_halted
+        while !self.outbox.is_halted()
             && let Some(header) = self.replies.pop_own_reply(signable_height)
         {
-            let reply = self.sign(header);
+            let reply = self.env.sign(header);
             self.replies.record_reply(reply.clone());
             self.outbox
                 .send_now(Recipient::All, PeerMessage::Reply(reply));
@@ -171,15 +179,16 @@ impl Replica {
     }
 
     fn certify_block(&mut self, height: Height) {
-        match self.replies.poll_certificate(height, &self.committee) {
+        match self.replies.poll_certificate(height, &self.env.committee) {
             Ok(Some(certificate)) => {
-                self.outbox.writes.certificates.push(certificate.clone());
                 self.outbox
-                    .effects
-                    .push_back(Effect::Certified(certificate));
+                    .writes_mut()
+                    .certificates
+                    .push(certificate.clone());
+                self.outbox.push_effect(Effect::Certified(certificate));
             }
             Ok(None) => {}
-            Err(reason) => self.halt(reason),
+            Err(reason) => self.outbox.halt(reason),
         }
     }
 }

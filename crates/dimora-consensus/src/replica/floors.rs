@@ -28,7 +28,7 @@ impl Replica {
             .flatten()
             .cloned()
             .collect();
-        let Some(spare_count) = statements.len().checked_sub(self.committee.quorum()) else {
+        let Some(spare_count) = statements.len().checked_sub(self.env.committee.quorum()) else {
             return;
         };
         let is_first_update = !std::mem::replace(&mut self.recovery.has_floors, true);
@@ -55,13 +55,13 @@ impl Replica {
     /// Returns true if the lanes of the voting peers have passed their floors. A node that votes
     /// counts towards the quorum margin, so it must be able to stand in for any other node.
     fn check_lane_floors(&mut self) -> bool {
-        let uptime = self.now.uptime;
+        let uptime = self.env.uptime();
         let lanes = self.list_recovering_lanes().into_iter();
         let lane_count = lanes
             .filter(|owner| self.peers[*owner].is_voting(uptime))
             .count();
         lane_count == 0
-            || (lane_count <= self.committee.max_faulty()
+            || (lane_count <= self.env.committee.max_faulty()
                 && uptime
                     >= *self.recovery.last_lanes_since.get_or_insert(uptime) + LAST_LANES_TIMEOUT)
     }
@@ -69,14 +69,14 @@ impl Replica {
     /// The master's highest lock covers every cut that this node can have known to be committed.
     fn set_lane_floors(&mut self) {
         let locked_cut = self.master().lock().map(|lock| lock.proposal.cut.heights());
-        for (owner, lane) in self.committee.nodes().zip(&mut self.lanes) {
+        for (owner, lane) in self.env.committee.nodes().zip(&mut self.lanes) {
             let locked_height = locked_cut
                 .as_ref()
                 .map_or(0, |heights| heights[owner.index()]);
-            lane.ack_floor = if owner == self.node {
+            lane.ack_floor = if owner == self.env.node {
                 get_own_floor(locked_height)
             } else {
-                locked_height + get_uncommitted_limit(&self.config)
+                locked_height + get_uncommitted_limit(&self.env.config)
             };
         }
     }
@@ -85,7 +85,7 @@ impl Replica {
     /// has lost. It has signed batches only in the epoch of `lane_height` or an earlier one, because
     /// it acks the origin of each of its epochs.
     pub(super) fn end_own_epoch(&mut self, lane_height: Height) {
-        let lane = &mut self.lanes[self.node.index()];
+        let lane = &mut self.lanes[self.env.node.index()];
         lane.ack_floor = lane.ack_floor.max(get_own_floor(lane_height));
     }
 
@@ -95,14 +95,14 @@ impl Replica {
         for instance in &mut self.instances {
             let (view, height) = get_rank(instance.lock());
             if instance.vote_floor == Some((view, UNKNOWN_HEIGHT)) {
-                instance.vote_floor = Some((view, height + 2 * self.config.proposal_window));
+                instance.vote_floor = Some((view, height + 2 * self.env.config.proposal_window));
             }
         }
     }
 
     /// Returns the lanes whose floor is still ahead.
     pub(super) fn list_recovering_lanes(&self) -> Vec<NodeId> {
-        let lanes = self.committee.nodes().zip(&self.lanes);
+        let lanes = self.env.committee.nodes().zip(&self.lanes);
         let recovering = lanes.filter(|(_, lane)| lane.certified().height < lane.ack_floor);
         recovering.map(|(owner, _)| owner).collect()
     }
@@ -117,7 +117,7 @@ impl Replica {
                     .is_some_and(|floor| floor.0 <= instance.view())
         };
         if self.instances.iter().any(is_floor_in_view) {
-            self.committee.nodes().collect()
+            self.env.committee.nodes().collect()
         } else {
             self.list_recovering_lanes()
         }

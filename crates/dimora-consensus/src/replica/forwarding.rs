@@ -12,9 +12,7 @@ use dimora_types::{Committee, Height, NodeId, PeerMessage};
 use super::Replica;
 use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
-
-/// A certified batch is due for forwarding between one and two of these later.
-const FORWARD_INTERVAL: Duration = Duration::from_millis(50);
+use crate::timers::Timer;
 
 /// The mean number of statements that a node forwards per interval, which is about a third of those
 /// that it signs under load. Links do not count, since hostile signers could add some to delay a turn.
@@ -30,7 +28,7 @@ const URGENT_INTERVAL_COUNT: usize = 2;
 pub struct Forwarding {
     /// The certified heights at the last checks, newest first.
     samples: VecDeque<Vec<Height>>,
-    sampled_at: Duration,
+
     forwarded_at: Duration,
     /// The fraction of a certificate that this node's share of the rate has covered.
     credit: f64,
@@ -40,7 +38,7 @@ impl Forwarding {
     pub fn new(committee: &Committee, node: NodeId) -> Self {
         Self {
             samples: VecDeque::new(),
-            sampled_at: Duration::ZERO,
+
             forwarded_at: Duration::ZERO,
             credit: node.index() as f64 / committee.node_count() as f64,
         }
@@ -69,11 +67,10 @@ fn find_urgent_delay(delays: &[usize], weak_quorum: usize) -> usize {
 
 impl Replica {
     pub(super) fn forward_certificates(&mut self) {
-        let uptime = self.now.uptime;
-        if uptime < self.forwarding.sampled_at + FORWARD_INTERVAL {
+        let uptime = self.env.uptime();
+        if !self.poll_timer(Timer::Forwarding) {
             return;
         }
-        self.forwarding.sampled_at = uptime;
         self.forwarding.samples.truncate(SAMPLE_COUNT);
         let heights = self.get_certified_heights();
         self.forwarding.samples.push_front(heights);
@@ -107,7 +104,7 @@ impl Replica {
         }
         if !self.forwarding.take_turn(certificate.statements.len()) {
             certificate =
-                build_certificate(find_urgent_delay(&delays, self.committee.weak_quorum()));
+                build_certificate(find_urgent_delay(&delays, self.env.committee.weak_quorum()));
         }
         if !certificate.lanes.is_empty() {
             self.forwarding.forwarded_at = uptime;
@@ -118,7 +115,7 @@ impl Replica {
     /// Returns the heights that the master's primary has proposed or claims to know, if it is a
     /// responsive peer.
     fn get_primary_heights(&self) -> Option<Vec<Height>> {
-        let progress = self.peers[self.master().primary()].get_progress(self.now.uptime)?;
+        let progress = self.peers[self.master().primary()].get_progress(self.env.uptime())?;
         let proposed = self.master().get_accepted().map(|proposal| &proposal.cut.0);
         let claims = progress.certified_heights.iter().enumerate();
         let heights =

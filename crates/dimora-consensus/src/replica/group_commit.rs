@@ -15,6 +15,7 @@ use crate::api::{Effect, Envelope, Recipient};
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lane::Lane;
+use crate::timers::Timer;
 
 /// The longest time between two checkpoints, which also save the peers' newest statements.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -27,13 +28,10 @@ const SLOW_CHECKPOINT_COMMIT_COUNT: u32 = 300;
 
 #[derive(Debug, Default)]
 pub struct CommitState {
-    /// Set when an ack or a vote has changed since the last statement.
-    pub has_new_votes: bool,
-    /// Set when one of those is a vote in the master.
-    pub has_master_votes: bool,
+    pub durable_height: Height,
     /// The sequence number of this node's last statement.
     pub sequence: u64,
-    pub signed_at: Duration,
+
     /// The acks and votes that bind this node, while its last signed statement shows fewer.
     pub withheld_statement: Option<Statement>,
     /// The blocks of the group commit that is in flight, if one is.
@@ -80,14 +78,13 @@ impl CommitState {
 
 impl Replica {
     pub(super) fn get_durable_height(&self) -> Height {
-        let in_flight_count = self.commits.in_flight.as_ref().map_or(0, Vec::len);
-        self.delivery.height() - (in_flight_count + self.outbox.writes.blocks.len()) as u64
+        self.commits.durable_height
     }
 
     pub(super) fn get_commit_deadline(&self) -> Option<Duration> {
         if self.commits.in_flight.is_some() {
             None
-        } else if self.outbox.writes.blocks.is_empty() {
+        } else if !self.outbox.has_pending_blocks() {
             self.get_message_deadline()
         } else {
             Some(Duration::ZERO)
@@ -103,14 +100,14 @@ impl Replica {
         let may_sign = self.may_sign_statements();
         let completed_at =
             self.commits.completed_at.unwrap_or_default() + self.peers.queues.get_pacing_delay();
-        let master_earliest = completed_at + self.config.master_commit_interval;
-        if self.commits.has_master_votes && may_sign {
+        let master_earliest = completed_at + self.env.config.master_commit_interval;
+        if self.outbox.has_master_votes() && may_sign {
             return Some(master_earliest);
         }
         let has_work = self.outbox.has_pending_commit()
             || !self.unchecked_statements.is_empty()
-            || (self.commits.has_new_votes && may_sign);
-        let earliest = completed_at + self.config.commit_interval;
+            || (self.outbox.is_statement_due() && may_sign);
+        let earliest = completed_at + self.env.config.commit_interval;
         let paced_deadline = if has_work {
             Some(earliest)
         } else {
@@ -131,17 +128,17 @@ impl Replica {
             duration if duration > SLOW_COMMIT_DURATION => duration * SLOW_CHECKPOINT_COMMIT_COUNT,
             _ => CHECKPOINT_INTERVAL,
         };
-        self.commits.journal_bytes > self.config.checkpoint_bytes
-            || (self.commits.checkpoint_at).is_none_or(|at| self.now.uptime > at + interval)
+        self.commits.journal_bytes > self.env.config.checkpoint_bytes
+            || (self.commits.checkpoint_at).is_none_or(|at| self.env.uptime() > at + interval)
     }
 
     pub(super) fn start_group_commit(&mut self) {
-        self.commits.started_at = self.now.uptime;
+        self.commits.started_at = self.env.uptime();
         // On a slow disk, a write of blocks alone would delay the waiting messages by a whole sync.
         let is_disk_slow = self.commits.last_duration > SLOW_COMMIT_DURATION;
         if self
             .get_message_deadline()
-            .is_none_or(|deadline| deadline > self.now.uptime && !is_disk_slow)
+            .is_none_or(|deadline| deadline > self.env.uptime() && !is_disk_slow)
         {
             // A block only has to be durable before it is executed.
             return self.persist_writes(Vec::new());
@@ -149,7 +146,7 @@ impl Replica {
         self.commits.completed_at = None;
         if self
             .get_seal_deadline()
-            .is_some_and(|deadline| deadline <= self.now.uptime)
+            .is_some_and(|deadline| deadline <= self.env.uptime())
         {
             self.seal_batches();
         }
@@ -158,24 +155,24 @@ impl Replica {
             self.propose_cuts();
         }
         self.advance();
-        if self.is_halted {
+        if self.outbox.is_halted() {
             return;
         }
-        let mut records = std::mem::take(&mut self.outbox.journal_records);
+        let mut records = self.outbox.take_journal_records();
         for instance in &mut self.instances {
             records.append(&mut instance.journal);
         }
-        if self.commits.has_new_votes && self.may_sign_statements() {
+        if self.outbox.is_statement_due() && self.may_sign_statements() {
             records.push(self.sign_statement());
             records.extend(self.build_withheld_record());
         }
         let is_checkpoint = self.is_checkpoint_due();
         if is_checkpoint {
             records = self.build_checkpoint();
-            self.commits.checkpoint_at = Some(self.now.uptime);
+            self.commits.checkpoint_at = Some(self.env.uptime());
             self.commits.ends_recovery = self.recovery.is_awaiting_checkpoint;
         }
-        let writes = &mut self.outbox.writes;
+        let writes = self.outbox.writes_mut();
         writes.journal_records = records.iter().map(encode).collect();
         writes.replaces_journal = is_checkpoint;
         let appended_bytes: usize = writes.journal_records.iter().map(Vec::len).sum();
@@ -184,25 +181,23 @@ impl Replica {
         } else {
             self.commits.journal_bytes + appended_bytes
         };
-        let then_send = std::mem::take(&mut self.outbox.after_commit);
+        let then_send = self.outbox.take_held_messages();
         self.persist_writes(then_send);
     }
 
     fn persist_writes(&mut self, then_send: Vec<Envelope>) {
-        let writes = std::mem::take(&mut self.outbox.writes);
+        let writes = std::mem::take(self.outbox.writes_mut());
         self.commits.in_flight = Some(writes.blocks.clone());
         self.outbox
-            .effects
-            .push_back(Effect::Persist { writes, then_send });
+            .push_effect(Effect::Persist { writes, then_send });
     }
 
     fn sign_statement(&mut self) -> JournalRecord {
-        self.commits.has_new_votes = false;
-        self.commits.has_master_votes = false;
+        self.outbox.record_statement_signed();
         // A peer can show this node any number that its key has signed, even the greatest.
         self.commits.sequence = self.commits.sequence.saturating_add(1);
-        self.commits.signed_at = self.now.uptime;
-        let statement = self.sign(Statement {
+        self.restart_timer(Timer::StatementRepeat);
+        let statement = self.env.sign(Statement {
             sequence: self.commits.sequence,
             acks: self.lanes.iter().map(Lane::get_shown_ack).collect(),
             votes: self.instances.iter().map(Instance::votes).collect(),
@@ -242,11 +237,11 @@ impl Replica {
     pub(super) fn handle_durable(&mut self) {
         // A tick restores the role first, or the next group commit would carry no proposal or vote.
         if self.is_disk_stalled() {
-            self.next_tick_at = self.now.uptime;
+            self.timers.expire(Timer::Tick);
         }
-        let duration = self.commits.get_wait(self.now.uptime);
+        let duration = self.commits.get_wait(self.env.uptime());
         if self.commits.completed_at.is_none() || duration > SLOW_COMMIT_DURATION {
-            self.commits.completed_at.get_or_insert(self.now.uptime);
+            self.commits.completed_at.get_or_insert(self.env.uptime());
             self.commits.previous_duration = self.commits.last_duration;
             self.commits.last_duration = duration;
         }
@@ -254,6 +249,9 @@ impl Replica {
             self.recovery.is_awaiting_checkpoint = false;
         }
         let blocks = self.commits.in_flight.take().into_iter().flatten();
-        self.outbox.effects.extend(blocks.map(Effect::Execute));
+        for block in blocks {
+            self.commits.durable_height = block.height();
+            self.outbox.push_effect(Effect::Execute(block));
+        }
     }
 }

@@ -69,8 +69,8 @@ impl Replica {
     pub fn inspect_state(&self) -> Inspection {
         let (master, stores) = (self.master(), self.lanes.iter().map(|lane| &lane.store));
         Inspection {
-            role: self.role,
-            has_quorum: self.has_quorum(),
+            role: self.env.role,
+            has_quorum: self.env.has_quorum,
             view: master.view(),
             is_leaving_view: master.votes().voted_view.master > master.view().master,
             accepted_tip: master.get_accepted().map(|proposal| proposal.tip()),

@@ -17,6 +17,7 @@ use dimora_types::{
 
 use super::Replica;
 use crate::tally::find_nth_highest;
+use crate::timers::Timer;
 
 #[derive(Debug)]
 pub struct KeyLease {
@@ -27,7 +28,6 @@ pub struct KeyLease {
     are_revocations_confirmed: bool,
     /// The agreed height as of the last time at which every key was confirmed.
     signable_height: Height,
-    next_update_at: Duration,
 }
 
 impl KeyLease {
@@ -37,7 +37,6 @@ impl KeyLease {
             confirmed_views: vec![None; committee.node_count()],
             are_revocations_confirmed: false,
             signable_height: 0,
-            next_update_at: Duration::ZERO,
         }
     }
 
@@ -87,20 +86,19 @@ fn get_master_view(progress: &Progress) -> View {
 impl Replica {
     /// Precedes every use of the lease, since the process may have been paused.
     pub(super) fn update_key_lease(&mut self) {
-        let (uptime, lease) = (self.now.uptime, &mut self.key_lease);
-        if uptime < lease.next_update_at {
+        if !self.poll_timer(Timer::KeyLease) {
             return;
         }
-        lease.next_update_at = uptime + self.config.tick_interval;
+        let (uptime, lease) = (self.env.uptime(), &mut self.key_lease);
         // Without a valid echo, an announcement is only known to be newer than this process.
         let is_recent = |progress: &&Progress| {
-            let echo_ms = progress.echoed_uptimes_ms.get(self.node.index());
+            let echo_ms = progress.echoed_uptimes_ms.get(self.env.node.index());
             let age = echo_ms.and_then(|it| uptime.checked_sub(Duration::from_millis(*it)));
             age.unwrap_or(uptime) < KEY_LEASE_DURATION
         };
         let announcements = (self.peers.iter()).filter_map(|(_, peer)| peer.last_progress());
         let recent: Vec<_> = announcements.filter(is_recent).collect();
-        let (own, required_count) = (&lease.own_changes, self.committee.quorum() - 1);
+        let (own, required_count) = (&lease.own_changes, self.env.committee.quorum() - 1);
         for (index, confirmed_view) in lease.confirmed_views.iter_mut().enumerate() {
             let confirming = (recent.iter())
                 .filter(|it| it.key_changes.replaced_counts[index] <= own.replaced_counts[index]);
@@ -119,7 +117,7 @@ impl Replica {
                 && get_master_view(last) == get_master_view(progress)
         });
         if !is_unchanged || !self.key_lease.is_complete() {
-            self.key_lease.next_update_at = Duration::ZERO;
+            self.timers.expire(Timer::KeyLease);
         }
     }
 
@@ -145,7 +143,8 @@ impl Replica {
             signable_height,
             ..KeyLease::new(&committee)
         };
-        self.committee = committee;
+        self.env.committee = committee;
+        self.timers.expire(Timer::KeyLease);
         self.record_trusted_commit();
         self.send_progress();
     }

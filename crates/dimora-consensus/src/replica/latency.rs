@@ -13,20 +13,20 @@ const MAX_CERTIFICATION_TIME: Duration = Duration::from_secs(5);
 
 impl Replica {
     pub(crate) fn get_sync_duration(&self) -> Duration {
-        (self.commits.last_duration).max(self.commits.get_wait(self.now.uptime))
+        (self.commits.last_duration).max(self.commits.get_wait(self.env.uptime()))
     }
 
     /// Returns for each node the time of a round trip with it and of two of its syncs, since a vote waits
     /// for the current group commit and for its own. It is `None` for an unresponsive node.
     pub(crate) fn measure_latencies(&self) -> impl Iterator<Item = Option<Duration>> {
-        let uptime = self.now.uptime;
+        let uptime = self.env.uptime();
         self.peers.iter().map(move |(node, peer)| {
-            if node == self.node {
+            if node == self.env.node {
                 return Some(self.get_sync_duration() * 2);
             }
             // An echo waits for an announcement of each side.
-            let round_trip = (peer.measure_echo_age(self.node, uptime)?)
-                .saturating_sub(self.config.progress_interval * 2);
+            let round_trip = (peer.measure_echo_age(self.env.node, uptime)?)
+                .saturating_sub(self.env.config.progress_interval * 2);
             let syncs_ms = peer.get_progress(uptime)?.sync_ms.saturating_mul(2);
             Some(round_trip + Duration::from_millis(syncs_ms))
         })
@@ -36,14 +36,15 @@ impl Replica {
     /// only within the range of the correct nodes' latencies.
     pub(crate) fn measure_quorum_latency(&self) -> Duration {
         let latencies = (self.measure_latencies()).map(|latency| latency.unwrap_or(Duration::MAX));
-        let latency = find_nth_highest(latencies, self.committee.weak_quorum()).unwrap_or_default();
+        let latency =
+            find_nth_highest(latencies, self.env.committee.weak_quorum()).unwrap_or_default();
         // A primary can count the acks of a batch only once it has the batch.
         latency.saturating_add(self.peers.queues.get_batch_delay())
     }
 
     pub(super) fn record_round_trip(&mut self, node: NodeId) {
-        let (peer, uptime) = (&mut self.peers[node], self.now.uptime);
-        if let Some(age) = peer.measure_echo_age(self.node, uptime) {
+        let (peer, uptime) = (&mut self.peers[node], self.env.uptime());
+        if let Some(age) = peer.measure_echo_age(self.env.node, uptime) {
             peer.round_trip.record_sample(age, uptime);
             peer.long_term_round_trip.record_sample(age, uptime);
         }
@@ -51,25 +52,25 @@ impl Replica {
 
     /// Returns by how much the round trip to `node` exceeds its baseline, if it is responsive.
     pub(super) fn measure_queue_delay(&self, node: NodeId) -> Option<Duration> {
-        if node == self.node {
+        if node == self.env.node {
             return Some(Duration::ZERO);
         }
         let peer = &self.peers[node];
         // An echo waits for the peer's next announcement, which leaves at a tick.
-        let max_wait = self.config.progress_interval + self.config.tick_interval;
+        let max_wait = self.env.config.progress_interval + self.env.config.tick_interval;
         let delay = (peer.long_term_round_trip.get_excess()).saturating_sub(max_wait);
-        peer.get_progress(self.now.uptime).map(|_| delay)
+        peer.get_progress(self.env.uptime()).map(|_| delay)
     }
 
     /// Returns the queue delay that f+1 responsive peers reach, up to twice that of f+2 peers with the
     /// unresponsive ones. Otherwise f nodes and one slow link would stop the fetches on the idle links.
     fn measure_common_queue_delay(&self) -> Duration {
         let find_delay = |unresponsive_delay, rank| {
-            let delays = (self.committee.nodes())
+            let delays = (self.env.committee.nodes())
                 .map(|node| self.measure_queue_delay(node).unwrap_or(unresponsive_delay));
             find_nth_highest(delays, rank).unwrap_or_default()
         };
-        let rank = self.committee.weak_quorum();
+        let rank = self.env.committee.weak_quorum();
         let limit = find_delay(Duration::MAX, rank + 1).saturating_mul(2);
         find_delay(Duration::ZERO, rank).min(limit)
     }
@@ -77,28 +78,28 @@ impl Replica {
     /// Returns the time to a certificate without any queue, on the links and disks of the nodes that
     /// ack this node's lane. A distant or slow node that the quorum needs is thus no overload.
     fn estimate_certification_time(&self, get_round_trip: fn(&Peer) -> Duration) -> Duration {
-        let delivered_height = self.lanes[self.node.index()].store.delivered().height;
+        let delivered_height = self.lanes[self.env.node.index()].store.delivered().height;
         let times = self.peers.iter().filter_map(|(_, peer)| {
-            peer.get_progress(self.now.uptime)?;
-            let ack = peer.statement.as_ref()?.acks[self.node.index()];
+            peer.get_progress(self.env.uptime())?;
+            let ack = peer.statement.as_ref()?.acks[self.env.node.index()];
             let syncs = peer.sync.get_baseline().saturating_mul(2);
             (ack.stored.height >= delivered_height)
                 .then(|| syncs.saturating_add(get_round_trip(peer)))
         });
-        let peer_time = find_nth_lowest(times, self.committee.quorum() - 1);
-        let own_time = self.peers[self.node].sync.get_baseline() * 2;
+        let peer_time = find_nth_lowest(times, self.env.committee.quorum() - 1);
+        let own_time = self.peers[self.env.node].sync.get_baseline() * 2;
         peer_time.map_or(Duration::ZERO, |time| {
             time.saturating_add(own_time).min(MAX_CERTIFICATION_TIME)
         })
     }
 
     pub(super) fn update_congestion(&mut self) {
-        let (uptime, sync_duration) = (self.now.uptime, self.get_sync_duration());
-        self.peers[self.node]
+        let (uptime, sync_duration) = (self.env.uptime(), self.get_sync_duration());
+        self.peers[self.env.node]
             .sync
             .record_sample(sync_duration, uptime);
         let delay = self.measure_common_queue_delay();
-        (self.peers.queues).record_sample(delay, self.config.tick_interval);
+        (self.peers.queues).record_sample(delay, self.env.config.tick_interval);
         self.congestion.expected_time =
             self.estimate_certification_time(|peer| peer.round_trip.get_baseline());
         self.admission_window.expected_time =

@@ -1,13 +1,13 @@
 //! Routes each peer message to its handler, and counts the invalid ones.
 
-use dimora_types::{Committee, NodeId, PeerMessage, Phase};
+use dimora_types::{NodeId, PeerMessage, Phase};
 
-use super::{MessageResult, Replica};
+use super::Replica;
 use crate::api::Event;
 
 impl Replica {
     pub(super) fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
-        if from == self.node || from.index() >= self.committee.node_count() {
+        if from == self.env.node || from.index() >= self.env.committee.node_count() {
             return;
         }
         let result = match message {
@@ -41,7 +41,7 @@ impl Replica {
             } => self.handle_block(&proposal, certificate),
             PeerMessage::Fetch(fetch) => self.handle_fetch(from, fetch),
             PeerMessage::EndOfAnswer(id) => {
-                (self.peers[from].flow_control).close_fetch(id, self.now.uptime);
+                (self.peers[from].flow_control).close_fetch(id, self.env.uptime());
                 Ok(())
             }
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
@@ -54,17 +54,6 @@ impl Replica {
         {
             self.report_invalid_message(from, cause);
         }
-    }
-
-    /// Takes a message that does not verify, and returns `cause` unless it does with the revoked keys.
-    /// Nodes execute a revocation at different times, so a correct peer can still send such a message.
-    pub(super) fn check_revoked_signers(
-        &self,
-        cause: &'static str,
-        verify: impl FnOnce(&Committee) -> bool,
-    ) -> MessageResult {
-        let is_genuine = verify(&self.committee.with_all_keys());
-        is_genuine.then_some(()).ok_or(cause)
     }
 
     pub(super) fn report_invalid_message(&mut self, peer: NodeId, cause: &'static str) {

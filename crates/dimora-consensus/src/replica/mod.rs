@@ -46,14 +46,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Height, InstanceId, NodeId, PeerMessage, ReplicaStatus, Role, SecretKey, Signable,
-    Signed, SignedRequest, SignedStatement,
+    Committee, Height, InstanceId, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest,
+    SignedStatement,
 };
 use dimora_watchdog::Watchdog;
 
 use crate::api::{Admission, Core, CutPolicy, Effect, HaltReason, Input, Now};
 use crate::config::Config;
 use crate::delivery::Delivery;
+use crate::environment::Environment;
 use crate::execution_share::ExecutionShare;
 use crate::instance::Instance;
 use crate::lane::Lane;
@@ -62,6 +63,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
 use crate::replies::ReplyCollector;
+use crate::timers::{Timer, TimerTable};
 
 pub struct ReplicaOptions {
     pub config: Config,
@@ -74,16 +76,9 @@ pub struct ReplicaOptions {
     pub cut_policy: Option<Box<dyn CutPolicy>>,
 }
 
-/// `Err` names what is wrong with a peer's message.
-pub(crate) type MessageResult = Result<(), &'static str>;
-
 pub struct Replica {
-    pub(crate) config: Config,
-    pub(crate) committee: Arc<Committee>,
-    pub(crate) node: NodeId,
-    pub(crate) key: SecretKey,
-    pub(crate) now: Now,
-    pub(crate) role: Role,
+    pub(crate) env: Environment,
+    timers: TimerTable,
     pub(crate) peers: Peers,
     pub(crate) lanes: Vec<Lane>,
     pub(crate) instances: Vec<Instance>,
@@ -112,13 +107,9 @@ pub struct Replica {
     forwarding: forwarding::Forwarding,
     block_sync: block_sync::BlockSync,
     diagnosis: diagnosis::Diagnosis,
-    next_tick_at: Duration,
-    next_log_check_at: Duration,
+
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
     needs_advance: bool,
-    is_halted: bool,
-    /// Present from the halt until the driver has been told.
-    halt_reason: Option<HaltReason>,
 }
 
 impl Replica {
@@ -126,22 +117,8 @@ impl Replica {
         &self.instances[InstanceId::MASTER.index()]
     }
 
-    pub(crate) fn sign<T: Signable>(&self, content: T) -> Arc<Signed<T>> {
-        Arc::new(Signed::sign(
-            content,
-            self.node,
-            &self.key,
-            self.committee.cluster_id(),
-        ))
-    }
-
-    /// Returns true if this node knows that it has forgotten no vote in the master.
-    fn may_sign_view_changes(&self) -> bool {
-        matches!(self.role, Role::Voting | Role::CatchingUp)
-    }
-
     fn may_sign_statements(&self) -> bool {
-        self.may_sign_view_changes() || self.recovery.is_awaiting_checkpoint
+        self.env.may_sign_view_changes() || self.recovery.is_awaiting_checkpoint
     }
 
     fn get_certified_heights(&self) -> Vec<Height> {
@@ -151,9 +128,15 @@ impl Replica {
             .collect()
     }
 
-    fn halt(&mut self, reason: HaltReason) {
-        self.is_halted = true;
-        self.halt_reason.get_or_insert(reason);
+    fn restart_timer(&mut self, timer: Timer) {
+        self.timers
+            .restart(timer, &self.env.config, self.env.uptime());
+    }
+
+    /// Restarts `timer` and returns true if it has expired.
+    fn poll_timer(&mut self, timer: Timer) -> bool {
+        self.timers
+            .poll_expiry(timer, &self.env.config, self.env.uptime())
     }
 
     fn advance(&mut self) {
@@ -165,7 +148,6 @@ impl Replica {
     }
 
     fn handle_tick(&mut self) {
-        self.next_tick_at = self.now.uptime + self.config.tick_interval;
         self.advance_recovery();
         self.update_role();
         self.update_congestion();
@@ -187,8 +169,8 @@ impl Replica {
 
 impl Core for Replica {
     fn handle_input(&mut self, input: Input, now: Now) {
-        self.now = now;
-        if self.is_halted {
+        self.env.now = now;
+        if self.outbox.is_halted() {
             return;
         }
         self.update_key_lease();
@@ -208,7 +190,7 @@ impl Core for Replica {
             Input::Durable => self.handle_durable(),
             Input::BatchVerified { batch, is_valid } => self.handle_verified(&batch, is_valid),
             Input::Executed(header) => self.handle_executed(header),
-            Input::BlockMismatch(height) => self.halt(HaltReason::Forked { height }),
+            Input::BlockMismatch(height) => self.outbox.halt(HaltReason::Forked { height }),
             Input::Resign => self.resign(),
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.announcements.first_block_height = height,
@@ -222,40 +204,45 @@ impl Core for Replica {
         is_resend: bool,
         now: Now,
     ) -> Admission {
-        self.now = now;
+        self.env.now = now;
         self.admit_request(request, is_resend)
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
-        self.now = now;
+        self.env.now = now;
         self.update_key_lease();
-        while self.outbox.effects.is_empty() && !self.is_halted {
+        while !self.outbox.has_effects() && !self.outbox.is_halted() {
             if self.needs_advance {
                 self.advance();
-            } else if self.is_master_awaiting_statements() {
+                continue;
+            }
+            if self.is_master_awaiting_statements() {
                 self.check_statements();
-            } else if now.uptime < self.get_deadline() {
+                continue;
+            }
+            let commit_deadline = self.get_commit_deadline();
+            self.timers
+                .set_deadline(Timer::GroupCommit, commit_deadline);
+            if now.uptime < self.timers.get_next_deadline() {
                 break;
-            } else if !self.unchecked_statements.is_empty() {
+            }
+            // A tick or a group commit is due, and both must see the peers' newest statements.
+            if !self.unchecked_statements.is_empty() {
                 self.check_statements();
-            } else if now.uptime >= self.next_tick_at {
+            } else if self.poll_timer(Timer::Tick) {
                 self.handle_tick();
             } else {
                 self.start_group_commit();
             }
         }
-        if self.is_halted {
-            return self.halt_reason.take().map(Effect::Halt);
-        }
-        self.outbox.effects.pop_front()
+        self.outbox.pop_effect()
     }
 
     fn get_deadline(&self) -> Duration {
-        match self.get_commit_deadline() {
-            _ if self.is_halted => Duration::MAX,
-            Some(deadline) => deadline.min(self.next_tick_at),
-            None => self.next_tick_at,
+        if self.outbox.is_halted() {
+            return Duration::MAX;
         }
+        self.timers.get_next_deadline()
     }
 
     fn get_status(&self, now: Now) -> ReplicaStatus {
@@ -263,6 +250,6 @@ impl Core for Replica {
     }
 
     fn is_awaiting_founding(&self) -> bool {
-        self.recovery.is_awaiting_founding(&self.committee)
+        self.recovery.is_awaiting_founding(&self.env.committee)
     }
 }

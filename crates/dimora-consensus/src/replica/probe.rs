@@ -6,17 +6,18 @@ use std::sync::Arc;
 
 use dimora_types::{NodeId, PeerMessage, Phase, ProbeResponse, SignedStatement};
 
-use super::{MessageResult, Replica};
+use super::Replica;
+use crate::environment::MessageResult;
 use crate::lane::build_cut_certificate;
 
 impl Replica {
     pub(super) fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {
-        if !self.peers[from].has_fetch_budget(self.now.uptime) {
+        if !self.peers[from].has_fetch_budget(self.env.uptime()) {
             return Ok(());
         }
         // The votes of an orphan statement may have been sent, so older ones bound no floor.
         let withheld = self.commits.withheld_statement.as_ref();
-        let own_statement = (self.peers[self.node].statement.clone())
+        let own_statement = (self.peers[self.env.node].statement.clone())
             .filter(|shown| withheld.is_none_or(|it| it.votes == shown.votes));
         let locks = self.instances.iter().filter_map(|instance| instance.lock());
         let response = ProbeResponse {
@@ -42,7 +43,7 @@ impl Replica {
         statements.sort_by_key(|statement| std::cmp::Reverse(statement.sequence));
         let current = statements
             .iter()
-            .find(|it| it.verify_under_current_key(&self.committee));
+            .find(|it| it.verify_under_current_key(&self.env.committee));
         current.or(statements.first()).copied().cloned()
     }
 
@@ -54,11 +55,11 @@ impl Replica {
         if response.nonce != self.recovery.nonce || !self.recovery.is_probing() {
             return Ok(());
         }
-        let all_keys = self.committee.with_all_keys();
+        let all_keys = self.env.committee.with_all_keys();
         let is_forged = |statement: &Option<Arc<SignedStatement>>, signer| {
             (statement.iter()).any(|it| it.signer() != signer || !it.is_authentic(&all_keys))
         };
-        if is_forged(&response.newest_statement, self.node)
+        if is_forged(&response.newest_statement, self.env.node)
             || is_forged(&response.own_statement, from)
         {
             return Err("probe response with an invalid statement");
@@ -77,7 +78,7 @@ impl Replica {
             self.record_own_statement(statement);
         }
         if let Some(statement) = &response.own_statement {
-            let height = statement.acks[self.node.index()].stored.height;
+            let height = statement.acks[self.env.node.index()].stored.height;
             self.recovery.acked_heights.entry(from).or_insert(height);
         }
         let statement = self.recovery.responses.entry(from).or_default();
@@ -88,11 +89,11 @@ impl Replica {
 
     fn record_own_statement(&mut self, statement: &SignedStatement) {
         let (recovery, sequence) = (&mut self.recovery, statement.sequence);
-        if !statement.verify(&self.committee) {
+        if !statement.verify(&self.env.committee) {
             return;
         }
         recovery.peer_sequence = recovery.peer_sequence.max(sequence);
-        if statement.verify_under_current_key(&self.committee) {
+        if statement.verify_under_current_key(&self.env.committee) {
             recovery.current_key_sequence = recovery.current_key_sequence.max(sequence);
         }
         // The peer may have forgotten that statement by the next start.

@@ -8,13 +8,12 @@ use dimora_types::{
     Role, Timestamp, convert_to_ms,
 };
 
-use super::{MessageResult, Replica};
+use super::Replica;
 use crate::api::{Event, Now, Recipient};
+use crate::environment::MessageResult;
 use crate::flow_control::FlowControl;
 use crate::instance::Instance;
-
-/// The last statement is sent again after this long, in case it was lost.
-const STATEMENT_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+use crate::timers::Timer;
 
 /// A node whose disk takes this long for one group commit stops counting as a voter. A disk that is
 /// slow and not stalled also gets `MAX_SYNC_COUNT` times its last group commit, of at most as long.
@@ -24,10 +23,6 @@ const MAX_SYNC_COUNT: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Announcements {
-    next_progress_at: Duration,
-    statement_repeated_at: Duration,
-    has_quorum: bool,
-    pub are_heartbeats_requested: bool,
     /// The sequence number of this node's last statement at the last tick.
     tick_sequence: u64,
     /// The time of the last executed block.
@@ -37,7 +32,7 @@ pub struct Announcements {
 
 impl Replica {
     pub(super) fn handle_link(&mut self, peer: NodeId, is_connected: bool) {
-        if peer != self.node && peer.index() < self.committee.node_count() {
+        if peer != self.env.node && peer.index() < self.env.committee.node_count() {
             self.peers[peer].is_connected = is_connected;
             self.peers[peer].flow_control = FlowControl::default();
         }
@@ -58,7 +53,7 @@ impl Replica {
         self.refute_master_progress(from, master_progress);
         self.record_announced_tip(from, master_progress);
         self.note_key_claims(from, &progress);
-        self.peers[from].record_progress(progress, self.now.uptime);
+        self.peers[from].record_progress(progress, self.env.uptime());
         self.record_round_trip(from);
         Ok(())
     }
@@ -69,44 +64,39 @@ impl Replica {
             .iter()
             .filter(|(_, peer)| peer.is_voting(uptime))
             .count();
-        peer_count + usize::from(self.role == Role::Voting)
-    }
-
-    /// Returns true if 2f+1 nodes, this one included, were responsive and voting at the last tick.
-    pub(crate) fn has_quorum(&self) -> bool {
-        self.announcements.has_quorum
+        peer_count + usize::from(self.env.is_voting())
     }
 
     pub(super) fn is_disk_stalled(&self) -> bool {
         let allowance = self.commits.last_duration.min(DISK_TIMEOUT) * MAX_SYNC_COUNT;
-        self.commits.get_wait(self.now.uptime) > DISK_TIMEOUT + allowance
+        self.commits.get_wait(self.env.uptime()) > DISK_TIMEOUT + allowance
     }
 
     /// Returns true if 2f+1 voting peers are at least a window ahead of this node's log.
     fn is_quorum_ahead(&self) -> bool {
-        let min_height = self.get_durable_height() + self.config.proposal_window;
+        let min_height = self.get_durable_height() + self.env.config.proposal_window;
         let peers = self.peers.iter();
-        let announcements = peers.filter_map(|(_, peer)| peer.get_progress(self.now.uptime));
+        let announcements = peers.filter_map(|(_, peer)| peer.get_progress(self.env.uptime()));
         let is_ahead = |it: &&Progress| it.role == Role::Voting && it.block_height >= min_height;
-        announcements.filter(is_ahead).count() >= self.committee.quorum()
+        announcements.filter(is_ahead).count() >= self.env.committee.quorum()
     }
 
     pub(super) fn update_role(&mut self) {
-        let uptime = self.now.uptime;
+        let uptime = self.env.uptime();
         let is_behind = self.block_sync.is_far_behind || self.is_disk_stalled();
         let role = self.recovery.get_role().unwrap_or(if is_behind {
             Role::CatchingUp
         } else {
             Role::Voting
         });
-        let previous_role = std::mem::replace(&mut self.role, role);
+        let previous_role = std::mem::replace(&mut self.env.role, role);
         if previous_role != role {
             self.outbox.report(Event::RoleChanged(role));
-            self.announcements.next_progress_at = uptime;
+            self.timers.expire(Timer::Progress);
         }
         let voting_node_count = self.count_voting_nodes(uptime);
-        let has_quorum = voting_node_count >= self.committee.quorum();
-        if std::mem::replace(&mut self.announcements.has_quorum, has_quorum) != has_quorum {
+        let has_quorum = voting_node_count >= self.env.committee.quorum();
+        if std::mem::replace(&mut self.env.has_quorum, has_quorum) != has_quorum {
             self.outbox.report(Event::QuorumChanged {
                 has_quorum,
                 voting_node_count,
@@ -125,18 +115,18 @@ impl Replica {
         let sequence = self.commits.sequence;
         let has_signed =
             std::mem::replace(&mut self.announcements.tick_sequence, sequence) != sequence;
-        let duration = self.config.tick_interval * u32::from(has_signed);
-        self.announcements.are_heartbeats_requested =
-            has_quorum && self.peers.grant_heartbeats(self.node, duration, uptime);
+        let duration = self.env.config.tick_interval * u32::from(has_signed);
+        self.env.are_heartbeats_requested =
+            has_quorum && self.peers.grant_heartbeats(self.env.node, duration, uptime);
     }
 
     pub(super) fn send_progress(&mut self) {
-        let uptime = self.now.uptime;
-        self.announcements.next_progress_at = uptime + self.config.progress_interval;
+        let uptime = self.env.uptime();
+        self.restart_timer(Timer::Progress);
         let progress = Progress {
             uptime_ms: convert_to_ms(uptime),
-            clock: self.now.wall,
-            role: self.role,
+            clock: self.env.now.wall,
+            role: self.env.role,
             heartbeat_lanes: self.list_heartbeat_lanes(),
             certified_heights: self.get_certified_heights(),
             instances: self.instances.iter().map(Instance::get_progress).collect(),
@@ -156,21 +146,17 @@ impl Replica {
     }
 
     pub(super) fn announce_progress(&mut self) {
-        let uptime = self.now.uptime;
-        if uptime >= self.announcements.next_progress_at {
+        let uptime = self.env.uptime();
+        if self.timers.is_expired(Timer::Progress, uptime) {
             self.send_progress();
         }
-        let sent_at = self
-            .commits
-            .signed_at
-            .max(self.announcements.statement_repeated_at);
-        if uptime >= sent_at + STATEMENT_REPEAT_INTERVAL
+        if self.timers.is_expired(Timer::StatementRepeat, uptime)
             && self.may_sign_statements()
-            && !self.commits.has_new_votes
+            && !self.outbox.is_statement_due()
             && self.commits.get_wait(uptime).is_zero()
-            && let Some(statement) = self.peers[self.node].statement.clone()
+            && let Some(statement) = self.peers[self.env.node].statement.clone()
         {
-            self.announcements.statement_repeated_at = uptime;
+            self.restart_timer(Timer::StatementRepeat);
             self.outbox
                 .send_after_commit(Recipient::All, PeerMessage::Statement(statement));
         }
@@ -193,12 +179,12 @@ impl Replica {
                 service: None,
             })
             .collect();
-        nodes[self.node.index()].role = Some(self.role);
-        nodes[self.node.index()].block_height = self.get_durable_height();
+        nodes[self.env.node.index()].role = Some(self.env.role);
+        nodes[self.env.node.index()].block_height = self.get_durable_height();
 
         ReplicaStatus {
-            node: self.node,
-            role: self.role,
+            node: self.env.node,
+            role: self.env.role,
             view: self.master().view().master,
             master_primary: self.master().primary(),
             block_height: self.replies.executed_height(),
@@ -206,7 +192,7 @@ impl Replica {
 
             ledger_time: self.announcements.ledger_time,
             voting_node_count: self.count_voting_nodes(now.uptime) as u32,
-            quorum: self.committee.quorum() as u32,
+            quorum: self.env.committee.quorum() as u32,
             recovering_lanes: self.list_recovering_lanes(),
             certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),
             certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),

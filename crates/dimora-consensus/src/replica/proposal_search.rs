@@ -70,7 +70,7 @@ impl Replica {
         if self.block_sync.lookahead.is_none()
             && let Some(peer) = self.select_idle_source(height + 1)
         {
-            let id = (self.peers[peer].flow_control).open_block_fetch(self.now.uptime);
+            let id = (self.peers[peer].flow_control).open_block_fetch(self.env.uptime());
             self.fetch_proposals(peer, id, height + 1, MAX_PROPOSAL_FETCH_COUNT.into());
             self.block_sync.lookahead = Some((peer, height));
         }
@@ -78,7 +78,7 @@ impl Replica {
 
     /// Continues the walk, or starts one if `is_stalled`.
     pub(super) fn walk_proposals(&mut self, is_stalled: bool) {
-        let (uptime, previous) = (self.now.uptime, self.block_sync.walk.take());
+        let (uptime, previous) = (self.env.uptime(), self.block_sync.walk.take());
         let Some(missing) = self.delivery.find_missing_ancestor() else {
             if previous.is_some() {
                 // Their answers were discarded, since nothing vouched for them yet.
@@ -92,7 +92,7 @@ impl Replica {
                 step.position = (missing.height, uptime);
             }
             self.block_sync
-                .charge_wait(step.peer, self.config.tick_interval);
+                .charge_wait(step.peer, self.env.config.tick_interval);
             if uptime < step.position.1 + RANGE_TIMEOUT {
                 self.block_sync.walk = Some(step);
                 return;

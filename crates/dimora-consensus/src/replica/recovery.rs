@@ -17,8 +17,7 @@ use super::Replica;
 use crate::api::{Event, Recipient};
 use crate::journal::JournalRecord;
 use crate::tally::find_nth_highest;
-
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+use crate::timers::Timer;
 
 /// How long the remaining peers may take to answer once 2f have.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
@@ -52,7 +51,7 @@ pub struct Recovery {
     pub current_key_sequence: u64,
     /// The height of this node's own lane on its disk, at the start.
     pub stored_lane_height: Height,
-    next_probe_at: Duration,
+
     enough_responses_at: Option<Duration>,
     /// Set when 2f+1 peers have answered.
     pub has_floors: bool,
@@ -114,14 +113,15 @@ impl Replica {
         if self.recovery.is_probe_complete {
             self.set_floor_heights();
         }
-        if self.now.uptime < self.recovery.next_probe_at {
-            return;
-        }
-        self.recovery.next_probe_at = self.now.uptime + PROBE_INTERVAL;
-        if self.recovery.is_probing() {
-            let needs_statements =
-                self.recovery.has_lost_data || self.recovery.is_awaiting_founding(&self.committee);
-            for node in self.committee.nodes().filter(|node| *node != self.node) {
+        if self.poll_timer(Timer::Probe) && self.recovery.is_probing() {
+            let needs_statements = self.recovery.has_lost_data
+                || self.recovery.is_awaiting_founding(&self.env.committee);
+            for node in self
+                .env
+                .committee
+                .nodes()
+                .filter(|node| *node != self.env.node)
+            {
                 let response = self.recovery.responses.get(&node);
                 if response.is_none_or(|statement| statement.is_none() && needs_statements) {
                     let probe = PeerMessage::Probe {
@@ -135,27 +135,28 @@ impl Replica {
 
     /// Any 2f+1 nodes with intact disks can restart the cluster alone, so 2f answers suffice.
     fn complete_probe(&mut self) {
-        if self.recovery.is_awaiting_founding(&self.committee) {
+        if self.recovery.is_awaiting_founding(&self.env.committee) {
             return;
         }
-        let attested_time = self.read_clocks(self.now).get_attested_time();
-        let (recovery, uptime) = (&mut self.recovery, self.now.uptime);
+        let attested_time = self.read_clocks(self.env.now).get_attested_time();
+        let (recovery, uptime) = (&mut self.recovery, self.env.uptime());
         let node_count = recovery.responses.len() + 1;
-        if node_count < self.committee.quorum() || attested_time.is_none() {
+        if node_count < self.env.committee.quorum() || attested_time.is_none() {
             return;
         }
         let deadline = *recovery.enough_responses_at.get_or_insert(uptime) + STRAGGLER_TIMEOUT;
-        if node_count < self.committee.node_count() && uptime < deadline {
+        if node_count < self.env.committee.node_count() && uptime < deadline {
             return;
         }
         recovery.is_probe_complete = true;
         let (stored_sequence, peer_sequence) = (self.commits.sequence, recovery.peer_sequence);
         // An ack carries no proof, so it takes f+1 of them to show batches that the disk lacks.
         let ack_heights = recovery.acked_heights.values().copied();
-        let acked_height = find_nth_highest(ack_heights, self.committee.weak_quorum()).unwrap_or(0);
+        let acked_height =
+            find_nth_highest(ack_heights, self.env.committee.weak_quorum()).unwrap_or(0);
         // Below its floor the lane is known to lack batches, which says nothing about the votes.
         recovery.has_lost_data |= acked_height > recovery.stored_lane_height
-            && acked_height >= self.lanes[self.node.index()].ack_floor;
+            && acked_height >= self.lanes[self.env.node.index()].ack_floor;
         if recovery.has_lost_data {
             let is_damaged = recovery.is_damaged;
             self.outbox.report(Event::DiskOutdated {
@@ -184,14 +185,14 @@ impl Replica {
             .sequence
             .max(self.recovery.current_key_sequence)
             .saturating_add(FORGOTTEN_SEQUENCE_COUNT);
-        let attested_time = self.read_clocks(self.now).get_attested_time();
-        let time_ms = attested_time.unwrap_or(self.now.wall).0;
+        let attested_time = self.read_clocks(self.env.now).get_attested_time();
+        let time_ms = attested_time.unwrap_or(self.env.now.wall).0;
         let clock_sequence = time_ms.saturating_mul(SEQUENCES_PER_MS).min(u64::MAX / 2);
         self.commits.sequence = if known_sequence <= clock_sequence {
             clock_sequence
         } else {
             known_sequence.saturating_add(time_ms % SEQUENCE_OFFSET_PERIOD_MS)
         };
-        self.commits.has_new_votes = true;
+        self.outbox.request_statement();
     }
 }

@@ -91,7 +91,7 @@ impl Replica {
         self.fetch_lane_certificates();
         if !self.block_sync.is_active() || self.delivery.is_next_block_recent() {
             let timers = self.repair.batches.iter().chain([&self.repair.ancestors]);
-            update_reservations(timers, &mut self.peers, self.now.uptime);
+            update_reservations(timers, &mut self.peers, self.env.uptime());
             self.fetch_ancestors();
             self.fetch_batches();
         }
@@ -103,8 +103,8 @@ impl Replica {
     }
 
     fn fetch_overdue_ends(&mut self) {
-        for node in self.committee.nodes() {
-            let (peer, uptime) = (&mut self.peers[node], self.now.uptime);
+        for node in self.env.committee.nodes() {
+            let (peer, uptime) = (&mut self.peers[node], self.env.uptime());
             if peer.get_progress(uptime).is_some()
                 && let Some(fetch) = peer.flow_control.poll_overdue_fetch(uptime)
             {
@@ -120,7 +120,7 @@ impl Replica {
         if from != lane && tip.height > store.delivered().height && store.find(tip).is_none() {
             let cost_s = discarded.size_bytes() as f64 / DISCARDED_BYTES_PER_S;
             let budget = self.repair.discard_budgets.entry((lane, from)).or_default();
-            budget.charge_cost(Duration::from_secs_f64(cost_s), self.now.uptime);
+            budget.charge_cost(Duration::from_secs_f64(cost_s), self.env.uptime());
         }
     }
 
@@ -134,7 +134,7 @@ impl Replica {
                 || self.measure_queue_delay(lane) > Some(Duration::ZERO);
             if missing.is_none()
                 && is_queued
-                && self.now.uptime < self.repair.streaming_until[lane.index()]
+                && self.env.uptime() < self.repair.streaming_until[lane.index()]
             {
                 self.repair.batches[lane.index()].reset();
                 continue;
@@ -142,7 +142,8 @@ impl Replica {
             let get_ack = |peer: &Peer| -> Option<Tip> {
                 let statement = peer.statement.as_ref()?;
                 let budget = self.repair.discard_budgets.get(&(lane, statement.signer()));
-                let has_room = budget.is_none_or(|it| it.has_room(RETRY_INTERVAL, self.now.uptime));
+                let has_room =
+                    budget.is_none_or(|it| it.has_room(RETRY_INTERVAL, self.env.uptime()));
                 (missing.is_some() || has_room).then(|| statement.acks[lane.index()].stored)
             };
             let get_claim = |peer: &Peer| get_ack(peer).map(|tip| tip.height);
@@ -153,7 +154,7 @@ impl Replica {
                 timer.cancel_fetch();
             }
             if let Some(peer) =
-                timer.poll_source(above_height, get_claim, &self.peers, self.now.uptime)
+                timer.poll_source(above_height, get_claim, &self.peers, self.env.uptime())
                 && let Some(tip) = missing.or(get_ack(&self.peers[peer]))
             {
                 *is_speculative = missing.is_none();
@@ -161,7 +162,7 @@ impl Replica {
                 // An answer descends from `tip` and may end early, so the next one must start lower.
                 let tip = self.lanes[lane.index()].store.find_chain_end(tip);
                 self.repair.lane_order.sort_by_key(|other| *other == lane);
-                let id = (self.peers[peer].flow_control).open_chain_fetch(self.now.uptime);
+                let id = (self.peers[peer].flow_control).open_chain_fetch(self.env.uptime());
                 self.send_fetch(
                     peer,
                     Fetch::Batches {
@@ -176,7 +177,7 @@ impl Replica {
     }
 
     fn fetch_instance_state(&mut self) {
-        for instance in self.committee.instances() {
+        for instance in self.env.committee.instances() {
             let progress = self.instances[instance.index()].get_progress();
             let mut sources = BTreeSet::new();
             for (timer, get_position) in self.repair.instances[instance.index()]
@@ -192,7 +193,7 @@ impl Replica {
                     get_position(&progress),
                     get_claim,
                     &self.peers,
-                    self.now.uptime,
+                    self.env.uptime(),
                 ));
             }
             for peer in sources {
@@ -210,7 +211,7 @@ impl Replica {
                 heights[index],
                 get_claim,
                 &self.peers,
-                self.now.uptime,
+                self.env.uptime(),
             ));
         }
         for peer in sources {
@@ -230,10 +231,11 @@ impl Replica {
         );
         let get_claim = |_: &Peer| missing.map(|tip| tip.height);
         let timer = &mut self.repair.ancestors;
-        if let Some(peer) = timer.poll_source(above_height, get_claim, &self.peers, self.now.uptime)
+        if let Some(peer) =
+            timer.poll_source(above_height, get_claim, &self.peers, self.env.uptime())
             && let Some(tip) = missing
         {
-            let id = (self.peers[peer].flow_control).open_chain_fetch(self.now.uptime);
+            let id = (self.peers[peer].flow_control).open_chain_fetch(self.env.uptime());
             self.send_fetch(
                 peer,
                 Fetch::Ancestors {

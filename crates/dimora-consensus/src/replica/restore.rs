@@ -11,6 +11,7 @@ use super::{
 };
 use crate::api::Now;
 use crate::delivery::Delivery;
+use crate::environment::Environment;
 use crate::execution_share::ExecutionShare;
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
@@ -20,6 +21,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
 use crate::replies::ReplyCollector;
+use crate::timers::TimerTable;
 
 impl Replica {
     /// Starts a node. It signs no vote until its peers have confirmed that `recovered` is current.
@@ -59,6 +61,7 @@ impl Replica {
             Some(proposal) => (proposal.tip(), proposal.cut.clone()),
             None => (Tip::GENESIS, Cut::genesis(node_count)),
         };
+        commits.durable_height = tip.height;
         let lanes = committee.nodes().zip(&cut.0).map(|(id, delivered)| {
             let [own_ack, shown_ack] =
                 [own, shown].map(|it| it.map(|it| it.acks[id.index()]).unwrap_or_default());
@@ -102,17 +105,18 @@ impl Replica {
             forwarding: forwarding::Forwarding::new(&committee, node),
             block_sync: block_sync::BlockSync::new(node_count),
             diagnosis: Default::default(),
-            next_tick_at: now.uptime,
-            next_log_check_at: now.uptime,
+            timers: TimerTable::new(&config),
             needs_advance: true,
-            is_halted: false,
-            halt_reason: None,
-            role: Role::Starting,
-            config,
-            committee,
-            node,
-            key,
-            now,
+            env: Environment {
+                config,
+                committee,
+                node,
+                key,
+                now,
+                role: Role::Starting,
+                has_quorum: false,
+                are_heartbeats_requested: false,
+            },
             peers,
         };
         let own_lane = &replica.lanes[node.index()];
@@ -149,7 +153,7 @@ impl Replica {
                     let instance = &mut self.instances[lock.proposal.instance.index()];
                     // A node that signs no statements journals its locks without its view.
                     if lock.proposal.view > instance.view() {
-                        instance.enter_view(lock.proposal.view, self.now.uptime);
+                        instance.enter_view(lock.proposal.view, self.env.uptime());
                     }
                     if instance.is_new_certificate(Phase::Prepare, &lock.proposal) {
                         instance.adopt_certificate(Phase::Prepare, lock);
@@ -167,7 +171,7 @@ impl Replica {
                 } => {
                     let remaining = Duration::from_millis(remaining_ms);
                     self.watchdog
-                        .restore_cooldown(remaining, is_pending, self.now.uptime);
+                        .restore_cooldown(remaining, is_pending, self.env.uptime());
                 }
                 JournalRecord::UnconfirmedStart { lane_height } => {
                     self.recovery.stored_lane_height = lane_height;
@@ -191,7 +195,7 @@ impl Replica {
         // R3: a successor has the new-view timeout until this node has accepted one of its proposals.
         let (view, accepted) = (self.master().view(), self.master().get_accepted());
         if view > accepted.map(|proposal| proposal.view).unwrap_or_default() {
-            self.watchdog.record_view(view.master, self.now.uptime);
+            self.watchdog.record_view(view.master, self.env.uptime());
         }
     }
 }

@@ -4,8 +4,9 @@ use dimora_types::{
     Fetch, FetchId, Height, InstanceProgress, NodeId, PeerMessage, Phase, Tip, get_rank,
 };
 
-use super::{MessageResult, Replica};
+use super::Replica;
 use crate::api::{Effect, Recipient};
+use crate::environment::MessageResult;
 use crate::instance::Instance;
 use crate::lane::{build_cut_certificate, build_tip_certificates};
 
@@ -29,7 +30,7 @@ impl Replica {
             }
             Fetch::Certified { .. } | Fetch::Tips(_) | Fetch::Instance { .. } => None,
         };
-        if !self.peers[from].has_fetch_budget(self.now.uptime) {
+        if !self.peers[from].has_fetch_budget(self.env.uptime()) {
             self.end_answer(from, id);
             return Ok(());
         }
@@ -88,9 +89,9 @@ impl Replica {
                     .saturating_sub(first_height.saturating_sub(1));
                 let count = u64::from(count).min(available) as u16;
                 if first_height > 0
-                    && (count > 0 || self.peers[from].grant_end_of_answer(self.now.uptime))
+                    && (count > 0 || self.peers[from].grant_end_of_answer(self.env.uptime()))
                 {
-                    self.outbox.effects.push_back(Effect::ServeBlocks {
+                    self.outbox.push_effect(Effect::ServeBlocks {
                         peer: from,
                         id,
                         first_height,
@@ -111,7 +112,7 @@ impl Replica {
     fn end_answer(&mut self, peer: NodeId, id: Option<FetchId>) {
         if let Some(id) = id
             && !self.is_disk_stalled()
-            && self.peers[peer].grant_end_of_answer(self.now.uptime)
+            && self.peers[peer].grant_end_of_answer(self.env.uptime())
         {
             self.outbox
                 .send_after_commit(Recipient::Node(peer), PeerMessage::EndOfAnswer(id));
@@ -126,7 +127,7 @@ impl Replica {
         messages: impl IntoIterator<Item = PeerMessage>,
     ) {
         for message in messages {
-            if !self.peers[peer].has_fetch_budget(self.now.uptime) || self.is_disk_stalled() {
+            if !self.peers[peer].has_fetch_budget(self.env.uptime()) || self.is_disk_stalled() {
                 return;
             }
             let weight = if message.is_bulk() {
@@ -135,7 +136,7 @@ impl Replica {
                 CONTROL_BYTE_WEIGHT
             };
             let byte_count = weight * borsh::object_length(&message).unwrap_or(0);
-            self.peers[peer].charge_fetch_budget(byte_count, self.now.uptime);
+            self.peers[peer].charge_fetch_budget(byte_count, self.env.uptime());
             self.outbox
                 .send_after_commit(Recipient::Node(peer), message);
         }
@@ -164,7 +165,7 @@ impl Replica {
             // The peer accepts a base with a revoked key only if it can trace it to its own lock.
             if let Some(base) = instance.new_view().and_then(|it| it.base.as_ref())
                 && instance.id().is_master()
-                && !base.verify(Phase::Prepare, &self.committee)
+                && !base.verify(Phase::Prepare, &self.env.committee)
             {
                 let (tip, above_height) = (base.proposal.parent, theirs.committed_height);
                 messages.extend(self.collect_ancestors(tip, above_height));

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use dimora_types::{NodeId, PeerMessage, Phase, Signed, SignedStatement};
 
-use super::{MessageResult, Replica};
+use super::Replica;
+use crate::environment::MessageResult;
 
 impl Replica {
     pub(super) fn handle_statement(
@@ -16,7 +17,7 @@ impl Replica {
         from: NodeId,
         statement: Arc<SignedStatement>,
     ) -> MessageResult {
-        if statement.signer() == self.node {
+        if statement.signer() == self.env.node {
             return self.pass_lost_statement(&statement);
         }
         if statement.signer() != from {
@@ -31,7 +32,7 @@ impl Replica {
         let is_newer = |newest: &Arc<SignedStatement>| {
             newest.sequence < statement.sequence
                 || statement.sequence == u64::MAX
-                || !newest.verify_under_current_key(&self.committee)
+                || !newest.verify_under_current_key(&self.env.committee)
         };
         match newest {
             Some(newest) if *newest == statement => {}
@@ -48,12 +49,14 @@ impl Replica {
     fn pass_lost_statement(&mut self, statement: &Arc<SignedStatement>) -> MessageResult {
         if !self.may_sign_statements()
             || statement.sequence < self.commits.sequence
-            || self.peers[self.node].statement.as_ref() == Some(statement)
+            || self.peers[self.env.node].statement.as_ref() == Some(statement)
         {
             return Ok(());
         }
-        if !statement.verify_under_current_key(&self.committee) {
-            return self.check_revoked_signers("invalid statement", |keys| statement.verify(keys));
+        if !statement.verify_under_current_key(&self.env.committee) {
+            return self
+                .env
+                .check_revoked_signers("invalid statement", |keys| statement.verify(keys));
         }
         self.commits.sequence = statement.sequence;
         self.resume_statements();
@@ -76,7 +79,7 @@ impl Replica {
             votes
                 .filter(|votes| votes.view == progress.view && votes.get_tip(phase).height > height)
                 .count()
-                >= self.committee.quorum()
+                >= self.env.committee.quorum()
         };
         self.master().has_unaccepted_proposal()
             || has_quorum_above(Phase::Prepare, progress.prepared_height)
@@ -86,15 +89,17 @@ impl Replica {
     /// A retiring key adds no vote, since its revocation would overtake the lock (`revoked_locks.rs`).
     pub(super) fn check_statements(&mut self) {
         let statements = std::mem::take(&mut self.unchecked_statements);
-        Signed::verify_together(statements.values().map(Arc::as_ref), &self.committee);
+        Signed::verify_together(statements.values().map(Arc::as_ref), &self.env.committee);
         for (peer, statement) in statements {
-            if !statement.is_authentic(&self.committee) {
+            if !statement.is_authentic(&self.env.committee) {
                 let verify = |keys: &_| statement.is_authentic(keys);
-                if let Err(cause) = self.check_revoked_signers("invalid statement", verify) {
+                if let Err(cause) = self.env.check_revoked_signers("invalid statement", verify) {
                     self.report_invalid_message(peer, cause);
                 }
-            } else if !statement.is_under_retiring_key(&self.committee)
-                && self.key_lease.admits_statement(&statement, &self.committee)
+            } else if !statement.is_under_retiring_key(&self.env.committee)
+                && self
+                    .key_lease
+                    .admits_statement(&statement, &self.env.committee)
             {
                 self.record_statement(statement);
             }

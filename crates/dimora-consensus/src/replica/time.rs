@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Digest, Height, InstanceId, InstanceProgress, InstanceView, NodeId, ResignationReason, Role,
+    Digest, Height, InstanceId, InstanceProgress, InstanceView, NodeId, ResignationReason,
     RuleVersion, SignedProposal, Timestamp, Tip,
 };
 
@@ -41,19 +41,20 @@ impl AcceptedTimes {
 
 impl Replica {
     pub(super) fn read_clocks(&self, now: Now) -> Clocks {
-        self.peers.read_clocks(&self.committee, self.node, now)
+        self.peers
+            .read_clocks(&self.env.committee, self.env.node, now)
     }
 
     /// Returns the time for this node's next proposal. It does not fall when the disk becomes faster.
     pub(super) fn date_proposal(&mut self, id: InstanceId) -> Option<Timestamp> {
-        let time = self.read_clocks(self.now).choose_proposal_time()?;
+        let time = self.read_clocks(self.env.now).choose_proposal_time()?;
         if !id.is_master() {
             return Some(time);
         }
         let lead = (self.commits.get_lasting_duration()).saturating_sub(MAX_DEPARTURE_AGE);
         let dated_at = &mut self.proposer.dated_at;
-        *dated_at = (self.now.uptime + lead.min(MAX_SYNC_LEAD)).max(*dated_at);
-        Some(time.saturating_add(*dated_at - self.now.uptime))
+        *dated_at = (self.env.uptime() + lead.min(MAX_SYNC_LEAD)).max(*dated_at);
+        Some(time.saturating_add(*dated_at - self.env.uptime()))
     }
 
     /// Only a view change withdraws a proposal. So the master's primary resigns if it holds one
@@ -61,11 +62,11 @@ impl Replica {
     /// time, so hidden votes and one slow node cause no resignation.
     pub(super) fn resign_if_proposal_is_stale(&mut self) {
         let master = self.master();
-        if master.primary() != self.node || self.role != Role::Voting || !self.has_quorum() {
+        if master.primary() != self.env.node || !self.env.is_voting() || !self.env.has_quorum {
             return;
         }
-        let clocks = self.read_clocks(self.now);
-        let lead = self.proposer.dated_at.saturating_sub(self.now.uptime);
+        let clocks = self.read_clocks(self.env.now);
+        let lead = self.proposer.dated_at.saturating_sub(self.env.uptime());
         let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
             Some(time) if proposal.rule_version == RuleVersion::CURRENT => (clocks
                 .is_proposed_time_stale(time, self.compute_prepare_allowance(&clocks, time), lead))
@@ -86,11 +87,11 @@ impl Replica {
             .choose_proposal_time()
             .unwrap_or(time)
             .duration_since(time);
-        let peer_count = (self.peers.get_responsive(self.now.uptime))
+        let peer_count = (self.peers.get_responsive(self.env.uptime()))
             .filter(|(_, progress)| Duration::from_millis(progress.uptime_ms) >= age)
             .count();
         // This node supplies one of the f+1 prepares.
-        if peer_count < self.committee.max_faulty() {
+        if peer_count < self.env.committee.max_faulty() {
             return Duration::ZERO;
         }
         // The excess covers two syncs of a voter, and the proposal has waited for one of this node.
@@ -102,13 +103,14 @@ impl Replica {
     pub(super) fn record_announced_tip(&mut self, from: NodeId, progress: &InstanceProgress) {
         let master = &self.instances[InstanceId::MASTER.index()];
         let times = &mut self.proposer.accepted_times;
-        let heights = times.checked_height + 1..=times.checked_height + self.config.proposal_window;
+        let heights =
+            times.checked_height + 1..=times.checked_height + self.env.config.proposal_window;
         if from == master.primary()
             && progress.view == times.view
             && let Some(height) = progress.proposed_height.filter(|it| heights.contains(it))
         {
             let entry = times.announced.entry(height);
-            entry.or_insert((progress.proposed_digest, self.now.uptime));
+            entry.or_insert((progress.proposed_digest, self.env.uptime()));
         }
     }
 
@@ -126,7 +128,9 @@ impl Replica {
         if times.checked_height >= accepted_height {
             return;
         }
-        let clocks = self.peers.read_clocks(&self.committee, self.node, self.now);
+        let clocks = self
+            .peers
+            .read_clocks(&self.env.committee, self.env.node, self.env.now);
         times.backdated_height = (master.get_proposals_above(times.checked_height))
             .take_while(|proposal| proposal.height() <= accepted_height)
             .filter(|proposal| proposal.time.is_some_and(|time| clocks.is_backdated(time)))
@@ -146,7 +150,7 @@ impl Replica {
         (master.get_proposals_above(master.get_progress().prepared_height))
             .take_while(|it| it.height() <= self.proposer.accepted_times.backdated_height)
             .filter_map(|proposal| proposal.time)
-            .any(|time| self.read_clocks(self.now).is_expiring(time))
+            .any(|time| self.read_clocks(self.env.now).is_expiring(time))
             || self.holds_retiring_proposal()
     }
 
@@ -155,6 +159,6 @@ impl Replica {
     pub(crate) fn holds_retiring_proposal(&self) -> bool {
         let master = self.master();
         let mut proposals = master.get_proposals_above(master.get_progress().prepared_height);
-        (proposals.next()).is_some_and(|it| it.is_under_retiring_key(&self.committee))
+        (proposals.next()).is_some_and(|it| it.is_under_retiring_key(&self.env.committee))
     }
 }

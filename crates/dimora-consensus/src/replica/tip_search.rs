@@ -49,7 +49,7 @@ impl Replica {
                 let height = instance.accepted_height();
                 let tips = instance.list_unproven_tips(height, last_height, &self.lanes);
                 let tips: Vec<_> = tips.map(|(lane, tip)| (lane, tip.height)).collect();
-                let tips = select_tips(&tips, self.config.lane_window);
+                let tips = select_tips(&tips, self.env.config.lane_window);
                 if !tips.is_empty() {
                     self.send_fetch(peer, Fetch::Tips(tips));
                 }
@@ -59,7 +59,7 @@ impl Replica {
 
     /// Returns the nodes to ask now, each with the last proposal that it should be able to prove.
     fn poll_tip_sources(&mut self, index: usize) -> BTreeMap<NodeId, Height> {
-        let (instance, uptime) = (&self.instances[index], self.now.uptime);
+        let (instance, uptime) = (&self.instances[index], self.env.uptime());
         let (accepted_height, allowance) = (
             instance.accepted_height(),
             self.peers.queues.get_allowance(),
@@ -78,7 +78,7 @@ impl Replica {
         };
         let fetch = state.get_or_insert(TipFetch {
             last_height,
-            next_fetch_at: uptime + self.config.tick_interval + allowance,
+            next_fetch_at: uptime + self.env.config.tick_interval + allowance,
             has_asked_primary: false,
         });
         if uptime < fetch.next_fetch_at {

@@ -93,8 +93,8 @@ fn rank_verifiers(committee: &Committee, owner: NodeId, primary: NodeId) -> Vec<
 
 impl Replica {
     pub(super) fn assign_verification(&mut self) {
-        let (uptime, node_count) = (self.now.uptime, self.committee.node_count());
-        let (weak_quorum, primary) = (self.committee.weak_quorum(), self.master().primary());
+        let (uptime, node_count) = (self.env.uptime(), self.env.committee.node_count());
+        let (weak_quorum, primary) = (self.env.committee.weak_quorum(), self.master().primary());
         let verification = &mut self.verification;
         let pause = uptime - std::mem::replace(&mut verification.assigned_at, uptime);
         let has_spare_capacity = verification.outstanding_count < MAX_SPARE_SIGNATURE_COUNT;
@@ -103,12 +103,12 @@ impl Replica {
             if !has_spare_capacity || pause >= VERIFIER_TIMEOUT {
                 duty.stored_timer = CertificationTimer::default();
             }
-            let ranking = rank_verifiers(&self.committee, NodeId(owner as u8), primary);
+            let ranking = rank_verifiers(&self.env.committee, NodeId(owner as u8), primary);
             let candidates = ranking
                 .iter()
                 .copied()
-                .filter(|node| *node == self.node || self.peers[*node].is_voting(uptime));
-            let stored_height = lane.find_stored_height(&self.committee);
+                .filter(|node| *node == self.env.node || self.peers[*node].is_voting(uptime));
+            let stored_height = lane.find_stored_height(&self.env.committee);
             let (height, wait) = duty.stored_timer.update(stored_height, lane, uptime);
             if uptime >= duty.fallback_until {
                 duty.extra_count = 0;
@@ -136,10 +136,10 @@ impl Replica {
             let (_, ack_wait) = duty
                 .acked_timer
                 .update(lane.own_ack().stored.height, lane, uptime);
-            duty.is_verifier = self.config.verification == VerificationPolicy::All
+            duty.is_verifier = self.env.config.verification == VerificationPolicy::All
                 || candidates
                     .take(weak_quorum + extra_count)
-                    .any(|node| node == self.node)
+                    .any(|node| node == self.env.node)
                 || ack_wait >= STARVATION_TIMEOUT;
         }
     }

@@ -12,8 +12,9 @@ use dimora_types::{
     ProposalCertificate, Signed, Tip, ViewCertificate, ViewChange, get_rank,
 };
 
-use super::{MessageResult, Replica};
+use super::Replica;
 use crate::api::{Event, Recipient};
+use crate::environment::MessageResult;
 use crate::instance::Instance;
 use crate::lane::build_cut_certificate;
 use crate::tally::find_nth_highest;
@@ -58,19 +59,24 @@ impl Replica {
     /// Votes to enter `view`, and returns whether the vote is new.
     pub(crate) fn vote_for_view(&mut self, id: InstanceId, view: InstanceView) -> bool {
         let is_new = self.instances[id.index()].vote_for_view(view);
-        self.commits.has_new_votes |= is_new;
+        if is_new {
+            self.outbox.request_statement();
+        }
         is_new
     }
 
     pub(super) fn advance_views(&mut self) {
         if std::mem::take(&mut self.view_changes.has_new_votes) {
-            self.committee
+            self.env
+                .committee
                 .instances()
                 .for_each(|id| self.follow_view_votes(id));
         }
         self.send_view_changes();
-        for id in self.committee.instances() {
-            if self.is_awaiting_new_view(id) && self.instances[id.index()].primary() == self.node {
+        for id in self.env.committee.instances() {
+            if self.is_awaiting_new_view(id)
+                && self.instances[id.index()].primary() == self.env.node
+            {
                 self.start_view(id);
             }
         }
@@ -84,7 +90,7 @@ impl Replica {
             let votes = replica
                 .peers
                 .get_statements()
-                .filter(|s| s.verify(&replica.committee))
+                .filter(|s| s.verify(&replica.env.committee))
                 .map(|s| s.votes[id.index()].voted_view);
             let view = find_nth_highest(votes, count).unwrap_or_default();
             if id.is_master() {
@@ -94,19 +100,19 @@ impl Replica {
             }
         };
         let current = self.instances[id.index()].view();
-        let view = find_view(self, self.committee.weak_quorum());
+        let view = find_view(self, self.env.committee.weak_quorum());
         if self.vote_for_view(id, view) && id.is_master() {
             self.outbox.report(Event::ReplacementVoted {
                 view: current.master,
                 rule: None,
             });
         }
-        let view = find_view(self, self.committee.quorum());
+        let view = find_view(self, self.env.committee.quorum());
         if view > current {
             let statements = self.peers.get_statements();
             let statements = statements
                 .filter(|s| s.votes[id.index()].voted_view >= view)
-                .filter(|s| s.verify(&self.committee))
+                .filter(|s| s.verify(&self.env.committee))
                 .cloned();
             let certificate = ViewCertificate {
                 instance: id,
@@ -136,10 +142,12 @@ impl Replica {
         if id.is_master() && view.rotation > 0 {
             return Ok(());
         }
-        if !certificate.verify(&self.committee) {
-            return self.check_revoked_signers("invalid view certificate", |keys| {
-                certificate.verify(keys)
-            });
+        if !certificate.verify(&self.env.committee) {
+            return self
+                .env
+                .check_revoked_signers("invalid view certificate", |keys| {
+                    certificate.verify(keys)
+                });
         }
         self.enter_view(id, view);
         self.instances[id.index()].set_view_certificate(certificate);
@@ -156,21 +164,22 @@ impl Replica {
         }
         if id.is_master() && view.master > current.master {
             self.submit_evidence_on_leaving();
-            self.watchdog.record_view(view.master, self.now.uptime);
+            self.watchdog.record_view(view.master, self.env.uptime());
             self.journal_cooldown();
         }
         let instance = &mut self.instances[id.index()];
-        instance.enter_view(view, self.now.uptime);
-        self.commits.has_new_votes = true;
+        instance.enter_view(view, self.env.uptime());
+        self.outbox.request_statement();
         self.replacement.reset_instance(id);
         self.outbox.report(Event::ViewEntered {
             instance: id,
             view,
             primary: instance.primary(),
         });
-        self.view_changes.send_at[id.index()] = self.now.uptime;
+        self.view_changes.send_at[id.index()] = self.env.uptime();
         if id.is_master() {
-            self.committee
+            self.env
+                .committee
                 .instances()
                 .for_each(|backup| self.enter_view(backup, view.master.into()));
             self.view_changes.is_announcement_due = true;
@@ -185,9 +194,9 @@ impl Replica {
     }
 
     fn send_view_changes(&mut self) {
-        for id in self.committee.instances() {
+        for id in self.env.committee.instances() {
             if self.is_awaiting_new_view(id)
-                && self.view_changes.send_at[id.index()] <= self.now.uptime
+                && self.view_changes.send_at[id.index()] <= self.env.uptime()
             {
                 self.send_view_change(id);
             }
@@ -199,29 +208,29 @@ impl Replica {
     fn has_quorum_entered(&self, instance: &Instance) -> bool {
         let statements = self.peers.get_statements();
         let entered = statements.filter(|it| {
-            it.signer() != self.node && it.votes[instance.id().index()].view >= instance.view()
+            it.signer() != self.env.node && it.votes[instance.id().index()].view >= instance.view()
         });
-        entered.count() + 1 >= self.committee.quorum()
+        entered.count() + 1 >= self.env.committee.quorum()
     }
 
     fn send_view_change(&mut self, id: InstanceId) {
         let instance = &self.instances[id.index()];
-        if !self.may_sign_view_changes()
+        if !self.env.may_sign_view_changes()
             || !instance.is_memory_complete()
             || !self.has_quorum_entered(instance)
         {
             return;
         }
-        self.view_changes.send_at[id.index()] = self.now.uptime + self.get_repeat_interval();
+        self.view_changes.send_at[id.index()] = self.env.uptime() + self.get_repeat_interval();
         let proven_heights = self
             .lanes
             .iter()
-            .map(|lane| lane.get_proven_height(&self.committee))
+            .map(|lane| lane.get_proven_height(&self.env.committee))
             .collect();
-        let view_change = self.sign(instance.build_view_change(proven_heights));
+        let view_change = self.env.sign(instance.build_view_change(proven_heights));
         let primary = instance.primary();
-        for node in self.committee.nodes() {
-            if node != self.node && (id.is_master() || node == primary) {
+        for node in self.env.committee.nodes() {
+            if node != self.env.node && (id.is_master() || node == primary) {
                 let message = PeerMessage::ViewChange {
                     view_change: view_change.clone(),
                     lock: instance.lock().cloned(),
@@ -236,7 +245,7 @@ impl Replica {
 
     /// Returns the certificates above the heights that `peer` has announced.
     pub(super) fn build_missing_certificates(&self, peer: NodeId) -> Arc<CutCertificate> {
-        let progress = self.peers[peer].get_progress(self.now.uptime);
+        let progress = self.peers[peer].get_progress(self.env.uptime());
         let unknown = vec![0; self.lanes.len()];
         let known_heights = progress.map_or(&unknown, |progress| &progress.certified_heights);
         build_cut_certificate(&self.lanes, known_heights)
@@ -260,7 +269,7 @@ impl Replica {
         if view < instance.view() || (view == instance.view() && !instance.is_awaiting_new_view()) {
             return Ok(());
         }
-        let is_primary = self.committee.get_primary(id, view) == self.node;
+        let is_primary = self.env.committee.get_primary(id, view) == self.env.node;
         let is_direct = view_change.signer() == from;
         let is_expected = if id.is_master() {
             is_primary || is_direct
@@ -270,13 +279,14 @@ impl Replica {
         if !is_expected || view_change.certified_heights.len() != self.lanes.len() {
             return Err("invalid view change");
         }
-        if !view_change.verify(&self.committee) {
+        if !view_change.verify(&self.env.committee) {
             return self
+                .env
                 .check_revoked_signers("invalid view change", |keys| view_change.verify(keys));
         }
         if let Some(lock) = lock {
             self.handle_certificate(Phase::Prepare, lock.clone())?;
-            self.instances[id.index()].offer_base(lock, &self.committee);
+            self.instances[id.index()].offer_base(lock, &self.env.committee);
         }
         self.handle_cut_certificate(certified)?;
         self.record_view_change(view_change);
@@ -286,12 +296,12 @@ impl Replica {
     /// As the new primary, sends the new-view message once the view changes allow it.
     fn start_view(&mut self, id: InstanceId) {
         let instance = &self.instances[id.index()];
-        if self.may_sign_view_changes()
+        if self.env.may_sign_view_changes()
             && instance.is_memory_complete()
             && instance.votes().prepare == Tip::GENESIS
             && let Some(new_view) = instance.build_new_view(&self.get_certified_heights())
         {
-            let new_view = self.sign(new_view);
+            let new_view = self.env.sign(new_view);
             self.outbox
                 .send_after_commit(Recipient::All, PeerMessage::NewView(new_view.clone()));
             self.instances[id.index()].adopt_new_view(new_view);
@@ -317,13 +327,13 @@ impl Replica {
         if view < instance.view() || (view == instance.view() && !is_expected) {
             return Ok(());
         }
-        let is_base_valid = |base: &_| instance.admits_base(base, view, &self.committee);
-        if !new_view.is_authentic(&self.committee, is_base_valid) {
-            self.check_revoked_signers("invalid new view", |keys| {
+        let is_base_valid = |base: &_| instance.admits_base(base, view, &self.env.committee);
+        if !new_view.is_authentic(&self.env.committee, is_base_valid) {
+            self.env.check_revoked_signers("invalid new view", |keys| {
                 new_view.is_authentic(keys, |base| base.verify(Phase::Prepare, keys))
             })?;
             if let Some(base) = &new_view.base
-                && new_view.is_authentic(&self.committee, |_| true)
+                && new_view.is_authentic(&self.env.committee, |_| true)
             {
                 self.instances[id.index()].start_ancestry(&base.proposal);
             }
@@ -333,9 +343,9 @@ impl Replica {
         let instance = &mut self.instances[id.index()];
         if let Some(base) = &new_view.base
             && get_rank(Some(base)) > get_rank(instance.lock())
-            && base.verify(Phase::Prepare, &self.committee)
-            && instance.may_adopt_lock(base, &self.committee)
-            && self.key_lease.admits_lock(base, &self.committee)
+            && base.verify(Phase::Prepare, &self.env.committee)
+            && instance.may_adopt_lock(base, &self.env.committee)
+            && self.key_lease.admits_lock(base, &self.env.committee)
         {
             instance.adopt_certificate(Phase::Prepare, base.clone());
         }

@@ -18,14 +18,14 @@ impl Replica {
 
     pub(super) fn relay_view_changes(&mut self) {
         let master = self.master();
-        let (view, primary, uptime) = (master.view(), master.primary(), self.now.uptime);
+        let (view, primary, uptime) = (master.view(), master.primary(), self.env.uptime());
         let is_due = self
             .view_changes
             .quorum_relay
             .is_none_or(|(relayed_view, relayed_at)| {
                 relayed_view != view || uptime >= relayed_at + self.get_repeat_interval()
             });
-        if !master.is_awaiting_new_view() || primary == self.node || !is_due {
+        if !master.is_awaiting_new_view() || primary == self.env.node || !is_due {
             return;
         }
         let Some(quorum) = master.build_new_view(&self.get_certified_heights()) else {
@@ -37,7 +37,7 @@ impl Replica {
         // The first view change carries the proofs for all of them.
         let mut proofs = Some((quorum.base, self.build_missing_certificates(primary)));
         for view_change in quorum.view_changes {
-            if [self.node, primary].contains(&view_change.signer()) {
+            if [self.env.node, primary].contains(&view_change.signer()) {
                 continue;
             }
             let (lock, certified) = proofs.take().unwrap_or_default();
