@@ -14,6 +14,7 @@ mod delivery;
 mod environment;
 mod execution_share;
 mod flow_control;
+mod group_commit;
 mod instance;
 mod journal;
 mod lane;

@@ -115,7 +115,7 @@ impl Replica {
             is_awaiting_slow_disks: self.is_awaiting_slow_disks(),
             is_awaiting_view_changes: self.is_awaiting_view_changes(),
             quorum_latency: self.measure_quorum_latency(),
-            sync_duration: self.get_sync_duration(),
+            sync_duration: self.committer.get_sync_duration(self.env.uptime()),
             awaited_latency: self.measure_awaited_latency().unwrap_or_default(),
         };
         let was_pending = self.watchdog.is_cooldown_pending();
@@ -199,14 +199,12 @@ impl Replica {
         let lowest = (self.replacement.disk_latency)
             .saturating_sub(self.env.config.tick_interval * DISK_LATENCY_FALL_FACTOR);
         let excess_latency = self.watchdog.get_excess_latency();
-        // The second slow sync counts while it lasts, since fast ones may follow it before the next tick.
-        let ongoing_duration =
-            (self.commits.get_wait(self.env.uptime())).min(self.commits.last_duration);
-        let lasting_duration = self.commits.get_lasting_duration().max(ongoing_duration);
+        let lasting_duration = self.committer.get_ongoing_duration(self.env.uptime());
         let lasting_latency = lowest.max(lasting_duration * 2).min(excess_latency);
         self.replacement.disk_latency = lasting_latency;
         // A single slow sync is not remembered, or the backups would follow a slow primary until the next.
-        let disk_latency = lasting_latency.max(excess_latency.min(self.get_sync_duration() * 2));
+        let disk_latency = lasting_latency
+            .max(excess_latency.min(self.committer.get_sync_duration(self.env.uptime()) * 2));
         self.replacement.has_slow_disks = disk_latency > STALL_TIMEOUT * 2
             && unproposed_age < STALL_TIMEOUT + disk_latency * PROPOSAL_ROUND_COUNT;
         self.replacement.has_slow_voter = is_acceptable

@@ -111,7 +111,7 @@ impl Replica {
             .iter_mut()
             .map(|lane| lane.measure_outstanding_load());
         let greatest_count = loads.map(|load| load.operation_count).max().unwrap_or(0);
-        let durable_height = self.get_durable_height();
+        let durable_height = self.committer.durable_height();
         let share = self.execution_share.update_share(
             self.replies.executed_height(),
             durable_height,
@@ -132,7 +132,7 @@ impl Replica {
     fn limit_lane_rates(&mut self) {
         let uptime = self.env.uptime();
         let delay = (self.congestion.get_queueing_delay(uptime))
-            .max(self.commits.get_wait(uptime))
+            .max(self.committer.get_wait(uptime))
             .saturating_sub(DELAY_ALLOWANCE)
             .max(self.execution_share.get_delay(uptime));
         let lanes = self.lanes.iter_mut();

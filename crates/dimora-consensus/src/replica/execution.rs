@@ -53,7 +53,7 @@ impl Replica {
 
     /// A proposal's voters are its only source until it is in their logs, however far behind those are.
     fn prune_master_proposals(&mut self) {
-        let logged_height = self.get_durable_height();
+        let logged_height = self.committer.durable_height();
         let height =
             (self.delivery.committed_height()).saturating_sub(self.env.config.proposal_window);
         let master = &mut self.instances[InstanceId::MASTER.index()];

@@ -48,7 +48,7 @@ impl Replica {
             self.recovery.has_lost_data = false;
             self.recovery.is_awaiting_checkpoint = true;
             self.resume_statements();
-            self.commits.request_checkpoint();
+            self.committer.request_checkpoint();
         }
     }
 

@@ -12,17 +12,13 @@ use crate::tally::{find_nth_highest, find_nth_lowest};
 const MAX_CERTIFICATION_TIME: Duration = Duration::from_secs(5);
 
 impl Replica {
-    pub(crate) fn get_sync_duration(&self) -> Duration {
-        (self.commits.last_duration).max(self.commits.get_wait(self.env.uptime()))
-    }
-
     /// Returns for each node the time of a round trip with it and of two of its syncs, since a vote waits
     /// for the current group commit and for its own. It is `None` for an unresponsive node.
     pub(crate) fn measure_latencies(&self) -> impl Iterator<Item = Option<Duration>> {
         let uptime = self.env.uptime();
         self.peers.iter().map(move |(node, peer)| {
             if node == self.env.node {
-                return Some(self.get_sync_duration() * 2);
+                return Some(self.committer.get_sync_duration(self.env.uptime()) * 2);
             }
             // An echo waits for an announcement of each side.
             let round_trip = (peer.measure_echo_age(self.env.node, uptime)?)
@@ -94,7 +90,10 @@ impl Replica {
     }
 
     pub(super) fn update_congestion(&mut self) {
-        let (uptime, sync_duration) = (self.env.uptime(), self.get_sync_duration());
+        let (uptime, sync_duration) = (
+            self.env.uptime(),
+            self.committer.get_sync_duration(self.env.uptime()),
+        );
         self.peers[self.env.node]
             .sync
             .record_sample(sync_duration, uptime);

@@ -9,7 +9,7 @@ use crate::timers::Timer;
 
 impl Replica {
     pub(super) fn check_log(&mut self) {
-        let unconfirmed = self.delivery.agreed_height() + 1..=self.get_durable_height();
+        let unconfirmed = self.delivery.agreed_height() + 1..=self.committer.durable_height();
         if self.timers.is_expired(Timer::LogCheck, self.env.uptime())
             && !unconfirmed.is_empty()
             && let Some(certificate) = self.get_trusted_commit()

@@ -56,6 +56,7 @@ use crate::config::Config;
 use crate::delivery::Delivery;
 use crate::environment::Environment;
 use crate::execution_share::ExecutionShare;
+use crate::group_commit::GroupCommitter;
 use crate::instance::Instance;
 use crate::lane::Lane;
 use crate::lane_rate::LaneRate;
@@ -100,7 +101,8 @@ pub struct Replica {
     fork_detector: epochs::ForkDetector,
     proposer: agreement::Proposer,
     view_changes: view_change::ViewChangeState,
-    pub(crate) commits: group_commit::CommitState,
+    pub(crate) committer: GroupCommitter,
+    commits: group_commit::CommitState,
     announcements: progress::Announcements,
     recovery: recovery::Recovery,
     repair: repair::Repair,

@@ -99,7 +99,7 @@ impl Replica {
         // The peer may have forgotten that statement by the next start.
         if recovery.peer_sequence > self.commits.sequence && !recovery.has_lost_data {
             recovery.has_lost_data = true;
-            self.commits.request_checkpoint();
+            self.committer.request_checkpoint();
         }
     }
 }

@@ -15,12 +15,6 @@ use crate::flow_control::FlowControl;
 use crate::instance::Instance;
 use crate::timers::Timer;
 
-/// A node whose disk takes this long for one group commit stops counting as a voter. A disk that is
-/// slow and not stalled also gets `MAX_SYNC_COUNT` times its last group commit, of at most as long.
-const DISK_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most serial syncs of a group commit, as at a checkpoint or the end of a segment.
-const MAX_SYNC_COUNT: u32 = 4;
-
 #[derive(Debug, Default)]
 pub struct Announcements {
     /// The sequence number of this node's last statement at the last tick.
@@ -67,14 +61,9 @@ impl Replica {
         peer_count + usize::from(self.env.is_voting())
     }
 
-    pub(super) fn is_disk_stalled(&self) -> bool {
-        let allowance = self.commits.last_duration.min(DISK_TIMEOUT) * MAX_SYNC_COUNT;
-        self.commits.get_wait(self.env.uptime()) > DISK_TIMEOUT + allowance
-    }
-
     /// Returns true if 2f+1 voting peers are at least a window ahead of this node's log.
     fn is_quorum_ahead(&self) -> bool {
-        let min_height = self.get_durable_height() + self.env.config.proposal_window;
+        let min_height = self.committer.durable_height() + self.env.config.proposal_window;
         let peers = self.peers.iter();
         let announcements = peers.filter_map(|(_, peer)| peer.get_progress(self.env.uptime()));
         let is_ahead = |it: &&Progress| it.role == Role::Voting && it.block_height >= min_height;
@@ -83,7 +72,8 @@ impl Replica {
 
     pub(super) fn update_role(&mut self) {
         let uptime = self.env.uptime();
-        let is_behind = self.block_sync.is_far_behind || self.is_disk_stalled();
+        let is_behind =
+            self.block_sync.is_far_behind || self.committer.is_disk_stalled(self.env.uptime());
         let role = self.recovery.get_role().unwrap_or(if is_behind {
             Role::CatchingUp
         } else {
@@ -130,7 +120,7 @@ impl Replica {
             heartbeat_lanes: self.list_heartbeat_lanes(),
             certified_heights: self.get_certified_heights(),
             instances: self.instances.iter().map(Instance::get_progress).collect(),
-            block_height: self.get_durable_height(),
+            block_height: self.committer.durable_height(),
             first_block_height: self.announcements.first_block_height,
             rule_version: self.delivery.rule_version() as u8,
             process_id: self.recovery.get_process_id(),
@@ -139,7 +129,7 @@ impl Replica {
                 .map(|(_, peer)| peer.last_progress().map_or(0, |it| it.uptime_ms))
                 .collect(),
             key_changes: self.key_lease.own_changes.clone(),
-            sync_ms: convert_to_ms(self.get_sync_duration()),
+            sync_ms: convert_to_ms(self.committer.get_sync_duration(self.env.uptime())),
         };
         self.outbox
             .send_now(Recipient::All, PeerMessage::Progress(Arc::new(progress)));
@@ -153,7 +143,7 @@ impl Replica {
         if self.timers.is_expired(Timer::StatementRepeat, uptime)
             && self.may_sign_statements()
             && !self.outbox.is_statement_due()
-            && self.commits.get_wait(uptime).is_zero()
+            && self.committer.get_wait(uptime).is_zero()
             && let Some(statement) = self.peers[self.env.node].statement.clone()
         {
             self.restart_timer(Timer::StatementRepeat);
@@ -180,7 +170,7 @@ impl Replica {
             })
             .collect();
         nodes[self.env.node.index()].role = Some(self.env.role);
-        nodes[self.env.node.index()].block_height = self.get_durable_height();
+        nodes[self.env.node.index()].block_height = self.committer.durable_height();
 
         ReplicaStatus {
             node: self.env.node,

@@ -167,7 +167,7 @@ impl Replica {
         } else {
             self.resume_statements();
         }
-        self.commits.request_checkpoint();
+        self.committer.request_checkpoint();
     }
 
     pub(super) fn build_start_record(&self) -> Option<JournalRecord> {

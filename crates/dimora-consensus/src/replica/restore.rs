@@ -13,6 +13,7 @@ use crate::api::Now;
 use crate::delivery::Delivery;
 use crate::environment::Environment;
 use crate::execution_share::ExecutionShare;
+use crate::group_commit::GroupCommitter;
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lane::{Lane, StoredBatch, Verification};
@@ -55,13 +56,14 @@ impl Replica {
         let node_count = committee.node_count();
         let own = (records.iter().rev()).find_map(|record| record.get_own_statement(node));
         let shown = peers[node].statement.as_ref().map(|it| it.content());
-        let mut commits = group_commit::CommitState::new(own.map_or(0, |it| it.sequence));
+        let mut commits = group_commit::CommitState::default();
+        commits.sequence = own.map_or(0, |it| it.sequence);
         commits.withheld_statement = own.filter(|_| own != shown).cloned();
         let (tip, cut) = match &recovered.last_proposal {
             Some(proposal) => (proposal.tip(), proposal.cut.clone()),
             None => (Tip::GENESIS, Cut::genesis(node_count)),
         };
-        commits.durable_height = tip.height;
+
         let lanes = committee.nodes().zip(&cut.0).map(|(id, delivered)| {
             let [own_ack, shown_ack] =
                 [own, shown].map(|it| it.map(|it| it.acks[id.index()]).unwrap_or_default());
@@ -99,6 +101,7 @@ impl Replica {
             proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),
             commits,
+            committer: GroupCommitter::new(tip.height),
             announcements: progress::Announcements::default(),
             recovery: recovery::Recovery::new(nonce, recovered.is_damaged, own.is_some()),
             repair: repair::Repair::new(&committee, node),

@@ -85,7 +85,8 @@ impl Replica {
                     return Err("fetch for too many blocks");
                 }
                 let available = self
-                    .get_durable_height()
+                    .committer
+                    .durable_height()
                     .saturating_sub(first_height.saturating_sub(1));
                 let count = u64::from(count).min(available) as u16;
                 if first_height > 0
@@ -111,7 +112,7 @@ impl Replica {
     /// A refused fetch is ended too, since the peer asks for nothing more until then.
     fn end_answer(&mut self, peer: NodeId, id: Option<FetchId>) {
         if let Some(id) = id
-            && !self.is_disk_stalled()
+            && !self.committer.is_disk_stalled(self.env.uptime())
             && self.peers[peer].grant_end_of_answer(self.env.uptime())
         {
             self.outbox
@@ -127,7 +128,9 @@ impl Replica {
         messages: impl IntoIterator<Item = PeerMessage>,
     ) {
         for message in messages {
-            if !self.peers[peer].has_fetch_budget(self.env.uptime()) || self.is_disk_stalled() {
+            if !self.peers[peer].has_fetch_budget(self.env.uptime())
+                || self.committer.is_disk_stalled(self.env.uptime())
+            {
                 return;
             }
             let weight = if message.is_bulk() {

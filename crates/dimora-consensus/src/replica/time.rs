@@ -51,7 +51,7 @@ impl Replica {
         if !id.is_master() {
             return Some(time);
         }
-        let lead = (self.commits.get_lasting_duration()).saturating_sub(MAX_DEPARTURE_AGE);
+        let lead = (self.committer.get_lasting_duration()).saturating_sub(MAX_DEPARTURE_AGE);
         let dated_at = &mut self.proposer.dated_at;
         *dated_at = (self.env.uptime() + lead.min(MAX_SYNC_LEAD)).max(*dated_at);
         Some(time.saturating_add(*dated_at - self.env.uptime()))
