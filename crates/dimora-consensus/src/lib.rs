@@ -7,7 +7,6 @@
 mod api;
 mod budget;
 mod chain;
-mod clocks;
 mod committed;
 mod config;
 mod delivery;
@@ -19,15 +18,15 @@ mod instance;
 mod journal;
 mod lane;
 mod lane_rate;
-mod link_queues;
 mod outbox;
 mod peers;
-mod processes;
 mod repair_timer;
 mod replacement;
 mod replica;
 mod replies;
 mod tally;
+#[cfg(test)]
+mod testing;
 mod timers;
 
 pub use api::*;

@@ -86,8 +86,8 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         peers: &Peers,
         uptime: Duration,
     ) -> Option<NodeId> {
-        let allowance = peers.queues.get_allowance()
-            + peers.queues.get_batch_delay() * 2 * u32::from(self.is_bulk);
+        let allowance = peers.queues().get_allowance()
+            + peers.queues().get_batch_delay() * 2 * u32::from(self.is_bulk);
         self.update_pending_fetch(own_position, allowance, uptime);
         let mut selected = None;
         for Source { node, claim } in &mut self.sources {
@@ -194,19 +194,16 @@ pub fn update_reservations<'a>(
 mod tests {
     use std::sync::Arc;
 
-    use dimora_types::{Committee, Digest, Progress, Role, SecretKey, Timestamp};
+    use dimora_types::{Progress, Role, Timestamp};
 
     use super::*;
+    use crate::environment::Environment;
+    use crate::testing::create_environment;
 
     const TICK_INTERVAL: Duration = Duration::from_millis(25);
     const TRUTHFUL_PEER: NodeId = NodeId(5);
 
-    fn create_committee() -> Committee {
-        let keys = (0..13).map(|seed| (SecretKey::from_seed([seed; 32]).public_key(), "region"));
-        Committee::new(Digest::default(), &keys.collect::<Vec<_>>()).unwrap()
-    }
-
-    fn record_claim(peer: &mut Peer, block_height: u64, uptime: Duration) {
+    fn record_claim(env: &Environment, peers: &mut Peers, node: NodeId, block_height: u64) {
         let progress = Progress {
             uptime_ms: 0,
             clock: Timestamp::default(),
@@ -223,26 +220,27 @@ mod tests {
             echoed_uptimes_ms: Vec::new(),
             sync_ms: 0,
         };
-        peer.is_connected = true;
-        peer.record_progress(Arc::new(progress), uptime);
+        peers.set_connected(node, true);
+        peers.record_progress(env, node, Arc::new(progress));
     }
 
     /// Four peers withdraw and renew their claims in turn. Each fetch from them yields
     /// `served_count` elements. After the first fetch they claim only `claimed_count` more.
     fn measure_time_to_truthful_fetch(claimed_count: u64, served_count: u64) -> Option<Duration> {
-        let committee = create_committee();
-        let mut peers = Peers::new(&committee);
-        let mut timer = RepairTimer::new(&committee, NodeId(12), 2 * TICK_INTERVAL);
+        let mut env = create_environment(NodeId(12), 13);
+        let mut peers = Peers::new(&env.committee);
+        let mut timer = RepairTimer::new(&env.committee, env.node, 2 * TICK_INTERVAL);
         let (mut own_height, mut source) = (0, None);
         (0..400).map(|tick| tick * TICK_INTERVAL).find(|&uptime| {
-            record_claim(&mut peers[TRUTHFUL_PEER], 1000, uptime);
+            env.now.uptime = uptime;
+            record_claim(&env, &mut peers, TRUTHFUL_PEER, 1000);
             for node in (0..4).map(NodeId) {
                 let claim = match own_height {
                     _ if source == Some(node) && served_count < claimed_count => 0,
                     0 => 1000,
                     _ => (own_height + claimed_count).min(1000),
                 };
-                record_claim(&mut peers[node], claim, uptime);
+                record_claim(&env, &mut peers, node, claim);
             }
             let get_claim = |peer: &Peer| Some(peer.last_progress()?.block_height);
             source = timer.poll_source(own_height, get_claim, &peers, uptime);
@@ -253,17 +251,19 @@ mod tests {
 
     /// Four forked lanes fetch for ever from any peer. Only the correct peers claim the fifth lane.
     fn measure_longest_pause_of_correct_lane(answer_time: Duration) -> Duration {
-        let committee = create_committee();
-        let mut peers = Peers::new(&committee);
-        let timer = RepairTimer::new(&committee, NodeId(12), TICK_INTERVAL).with_flow_control();
+        let mut env = create_environment(NodeId(12), 13);
+        let mut peers = Peers::new(&env.committee);
+        let timer = RepairTimer::new(&env.committee, env.node, TICK_INTERVAL).with_flow_control();
         let (mut timers, mut answers) = (vec![timer; 5], Vec::new());
         let (mut fetched_at, mut longest_pause) = (Duration::from_secs(10), Duration::ZERO);
         for uptime in (0..2400).map(|tick| tick * TICK_INTERVAL) {
+            env.now.uptime = uptime;
             for node in (0..12).map(NodeId) {
                 record_claim(
-                    &mut peers[node],
+                    &env,
+                    &mut peers,
+                    node,
                     u64::from(node.0 >= 4 && uptime >= fetched_at),
-                    uptime,
                 );
             }
             for (node, id, _) in answers.extract_if(.., |(_, _, due_at)| *due_at <= uptime) {

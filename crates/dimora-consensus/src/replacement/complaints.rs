@@ -37,7 +37,7 @@ impl Replica {
     /// `needs_commit` holds the complaint back until the pending cooldown is durable.
     pub(super) fn send_complaint(&mut self, finding: Finding, needs_commit: bool) {
         let (view, uptime) = (self.master().view().master, self.env.uptime());
-        let interval = (REPEAT_INTERVAL + self.peers.queues.get_allowance()).min(LIFETIME / 2);
+        let interval = (REPEAT_INTERVAL + self.peers.queues().get_allowance()).min(LIFETIME / 2);
         match self
             .replacement
             .own_complaint

@@ -108,13 +108,16 @@ impl Replica {
         let (primary, uptime) = (self.master().primary(), self.env.uptime());
         let is_primary = primary == self.env.node;
         let conditions = Conditions {
-            is_primary_connected: is_primary || self.peers[primary].is_connected,
+            is_primary_connected: is_primary || self.peers[primary].is_connected(),
             is_primary_responsive: is_primary || self.peers[primary].is_voting(uptime),
             is_quorum_responsive: self.env.has_quorum,
             is_master_stalled: self.replacement.is_master_stalled,
             is_awaiting_slow_disks: self.is_awaiting_slow_disks(),
             is_awaiting_view_changes: self.is_awaiting_view_changes(),
-            quorum_latency: self.measure_quorum_latency(),
+            quorum_latency: self.peers.measure_quorum_latency(
+                &self.env,
+                self.committer.get_sync_duration(self.env.uptime()),
+            ),
             sync_duration: self.committer.get_sync_duration(self.env.uptime()),
             awaited_latency: self.measure_awaited_latency().unwrap_or_default(),
         };
@@ -147,7 +150,13 @@ impl Replica {
     /// Returns the latency of the slowest responsive node, if no primary could do without that node
     /// while hostile nodes withhold their votes or view changes.
     fn measure_awaited_latency(&self) -> Option<Duration> {
-        let latencies = self.measure_latencies().zip(self.env.committee.nodes());
+        let latencies = self
+            .peers
+            .measure_latencies(
+                &self.env,
+                self.committer.get_sync_duration(self.env.uptime()),
+            )
+            .zip(self.env.committee.nodes());
         let (latency, node) = latencies.max()?;
         let is_all_prepared = |cut: &Cut| {
             let heights = cut.0.iter().map(|tip| tip.height);
@@ -213,7 +222,15 @@ impl Replica {
                 .get_cooldown_remaining(self.env.uptime())
                 .is_zero()
             && unproposed_age < STALL_TIMEOUT
-            && self.measure_latencies().flatten().max() > Some(STALL_TIMEOUT);
+            && self
+                .peers
+                .measure_latencies(
+                    &self.env,
+                    self.committer.get_sync_duration(self.env.uptime()),
+                )
+                .flatten()
+                .max()
+                > Some(STALL_TIMEOUT);
         let (master, uptime) = (self.master(), self.env.uptime());
         let (voted_height, committed_height) =
             (master.votes().prepare.height, master.committed_height());

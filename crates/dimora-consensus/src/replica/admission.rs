@@ -66,7 +66,7 @@ impl Replica {
         is_resend: bool,
     ) -> Admission {
         // The status reports the same count, so a node that shows a quorum also admits requests.
-        let voting_node_count = self.count_voting_nodes(self.env.uptime());
+        let voting_node_count = self.peers.count_voting_nodes(&self.env, self.env.uptime());
         if self.outbox.is_halted()
             || !self.env.is_voting()
             || voting_node_count < self.env.committee.quorum()

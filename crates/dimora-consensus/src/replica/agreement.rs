@@ -83,7 +83,8 @@ impl Replica {
         if self.holds_retiring_key(&certificate)
             || (phase == Phase::Prepare
                 && !self
-                    .key_lease
+                    .peers
+                    .key_lease()
                     .admits_lock(&certificate, &self.env.committee))
         {
             self.announce_new_view();
@@ -137,10 +138,7 @@ impl Replica {
             let admits_time = |tip, time| {
                 let max_delay = self.watchdog.get_excess_latency();
                 let delay = (self.proposer.accepted_times).measure_delay(tip, self.env.uptime());
-                (self
-                    .peers
-                    .read_clocks(&self.env.committee, self.env.node, self.env.now))
-                .admits_time(time, delay.min(max_delay))
+                (self.peers.read_clocks(&self.env)).admits_time(time, delay.min(max_delay))
             };
             self.instances[id.index()].accept_proposals(
                 &self.lanes,
@@ -158,7 +156,11 @@ impl Replica {
                 let is_counted = |statement: &_| {
                     !id.is_master()
                         || phase == Phase::Commit
-                        || (self.key_lease).admits_prepare(statement, view, &self.env.committee)
+                        || (self.peers.key_lease()).admits_prepare(
+                            statement,
+                            view,
+                            &self.env.committee,
+                        )
                 };
                 if let Some(certificate) = instance.form_certificate(phase, is_counted) {
                     self.adopt_certificate(phase, certificate);

@@ -60,12 +60,20 @@ impl Replica {
         *count = count.saturating_sub(batch.requests().len());
         self.lanes[batch.lane().index()].record_verification(batch, is_valid);
         if !is_valid {
-            self.report_invalid_message(batch.lane(), "batch with an invalid bank signature");
+            self.peers.report_invalid_message(
+                batch.lane(),
+                "batch with an invalid bank signature",
+                &mut self.outbox,
+            );
         }
     }
 
     pub(super) fn handle_cut_certificate(&mut self, certificate: &CutCertificate) -> MessageResult {
-        let is_admitted = |it: &_| self.key_lease.admits_statement(it, &self.env.committee);
+        let is_admitted = |it: &_| {
+            self.peers
+                .key_lease()
+                .admits_statement(it, &self.env.committee)
+        };
         let result = adopt_cut_certificate(
             &mut self.lanes,
             certificate,

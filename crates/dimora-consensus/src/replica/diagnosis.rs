@@ -66,7 +66,7 @@ impl Replica {
     }
 
     fn find_conditions(&self) -> Vec<(NodeId, Problem)> {
-        let (clocks, uptime) = (self.read_clocks(self.env.now), self.env.uptime());
+        let (clocks, uptime) = (self.peers.read_clocks(&self.env), self.env.uptime());
         let peer_clocks = (self.peers.iter()).filter_map(|(node, peer)| {
             Some((node, peer.estimate_clock(self.env.node, self.env.now)?))
         });
@@ -80,20 +80,18 @@ impl Replica {
             .filter(|(_, progress)| progress.duplicated_nodes.contains(&self.env.node))
             .count();
         let own = (witness_count >= self.env.committee.weak_quorum()).then_some(self.env.node);
-        for node in self.list_duplicated_peers().into_iter().chain(own) {
+        for node in self
+            .peers
+            .list_duplicated_nodes(self.env.uptime())
+            .into_iter()
+            .chain(own)
+        {
             conditions.push((node, Problem::DuplicateProcess { node }));
         }
         if let Some(height) = self.find_pruned_height().or(self.find_lost_height()) {
             conditions.push((self.env.node, Problem::BlockUnavailable { height }));
         }
         conditions
-    }
-
-    pub(super) fn list_duplicated_peers(&self) -> Vec<NodeId> {
-        (self.peers.iter())
-            .filter(|(_, peer)| peer.processes.has_second_process(self.env.uptime()))
-            .map(|(node, _)| node)
-            .collect()
     }
 
     /// Returns the next height if it is committed, and stays out of the logs of this node and of 2f peers.

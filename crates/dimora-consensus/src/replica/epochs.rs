@@ -30,12 +30,9 @@ impl Replica {
             } else {
                 // Otherwise an owner could abandon a batch on which resends have waited for seconds.
                 lane.certified().height <= lane.committed_height()
-                    && self.peers[owner]
-                        .statement
-                        .as_ref()
-                        .is_some_and(|statement| {
-                            Some(statement.acks[owner.index()].stored) == lane.get_next_origin()
-                        })
+                    && self.peers[owner].statement().is_some_and(|statement| {
+                        Some(statement.acks[owner.index()].stored) == lane.get_next_origin()
+                    })
             };
             if is_requested && self.env.is_voting() && lane.ack_next_origin() {
                 self.outbox.request_statement();

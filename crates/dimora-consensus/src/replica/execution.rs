@@ -74,8 +74,12 @@ impl Replica {
         let certificate = admit(&self.env.committee);
         let inherited = self.delivery.find_inherited_proof(proposal.tip());
         if inherited.is_none()
-            && (certificate.as_ref())
-                .is_some_and(|it| !self.key_lease.admits_replies(it, &self.env.committee))
+            && (certificate.as_ref()).is_some_and(|it| {
+                !self
+                    .peers
+                    .key_lease()
+                    .admits_replies(it, &self.env.committee)
+            })
         {
             return Ok(());
         }

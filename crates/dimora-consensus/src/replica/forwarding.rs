@@ -98,7 +98,10 @@ impl Replica {
         }
         // Further certificates would only lengthen a queue on the way to the primary.
         let primary = self.master().primary();
-        let queue_delay = self.measure_queue_delay(primary).unwrap_or_default();
+        let queue_delay = self
+            .peers
+            .measure_queue_delay(&self.env, primary)
+            .unwrap_or_default();
         if uptime < self.forwarding.forwarded_at + queue_delay * 4 {
             return;
         }

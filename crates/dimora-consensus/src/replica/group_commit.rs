@@ -38,7 +38,7 @@ impl Replica {
                 .filter_map(|instance| self.get_proposal_deadline(instance))
                 .chain(self.get_seal_deadline())
                 .min(),
-            pacing_delay: self.peers.queues.get_pacing_delay(),
+            pacing_delay: self.peers.queues().get_pacing_delay(),
         }
     }
 

@@ -3,7 +3,6 @@
 use dimora_types::{NodeId, PeerMessage, Phase};
 
 use super::Replica;
-use crate::api::Event;
 
 impl Replica {
     pub(super) fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -50,14 +49,10 @@ impl Replica {
         };
         // A signature under a key that this node does not know yet looks invalid.
         if let Err(cause) = result
-            && self.key_lease.is_complete()
+            && self.peers.key_lease().is_complete()
         {
-            self.report_invalid_message(from, cause);
+            self.peers
+                .report_invalid_message(from, cause, &mut self.outbox);
         }
-    }
-
-    pub(super) fn report_invalid_message(&mut self, peer: NodeId, cause: &'static str) {
-        self.peers[peer].invalid_message_count += 1;
-        self.outbox.report(Event::InvalidMessage { peer, cause });
     }
 }

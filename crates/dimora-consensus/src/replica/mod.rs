@@ -19,7 +19,6 @@ mod forwarding;
 mod group_commit;
 mod inspection;
 mod key_lease;
-mod latency;
 mod log_check;
 mod messages;
 mod probe;
@@ -88,7 +87,7 @@ pub struct Replica {
     pub(crate) outbox: Outbox,
     /// The newest statement of each peer that has sent one since the last group commit.
     unchecked_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
-    key_lease: key_lease::KeyLease,
+    signable_height: Height,
     delivery: Delivery,
     replies: ReplyCollector,
     admission: admission::AdmissionQueue,
@@ -147,6 +146,17 @@ impl Replica {
         self.advance_views();
         self.advance_instances();
         self.deliver_blocks();
+    }
+
+    fn update_congestion(&mut self) {
+        let sync_duration = self.committer.get_sync_duration(self.env.uptime());
+        self.peers.sample_delays(&self.env, sync_duration);
+        let delivered_height = self.lanes[self.env.node.index()].store.delivered().height;
+        let time = self
+            .peers
+            .estimate_certification_time(&self.env, delivered_height);
+        self.congestion.expected_time = time.recent;
+        self.admission_window.expected_time = time.long_term;
     }
 
     fn handle_tick(&mut self) {

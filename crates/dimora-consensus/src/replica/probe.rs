@@ -17,7 +17,7 @@ impl Replica {
         }
         // The votes of an orphan statement may have been sent, so older ones bound no floor.
         let withheld = self.commits.withheld_statement.as_ref();
-        let own_statement = (self.peers[self.env.node].statement.clone())
+        let own_statement = (self.peers[self.env.node].statement().cloned())
             .filter(|shown| withheld.is_none_or(|it| it.votes == shown.votes));
         let locks = self.instances.iter().filter_map(|instance| instance.lock());
         let response = ProbeResponse {
@@ -35,7 +35,7 @@ impl Replica {
     fn find_newest_statement(&self, signer: NodeId) -> Option<Arc<SignedStatement>> {
         let certified = build_cut_certificate(&self.lanes, &vec![0; self.lanes.len()]);
         let locks = self.instances.iter().filter_map(|instance| instance.lock());
-        let mut statements: Vec<_> = (self.peers[signer].statement.iter())
+        let mut statements: Vec<_> = (self.peers[signer].statement().into_iter())
             .chain(&certified.statements)
             .chain(locks.flat_map(|lock| &lock.statements))
             .filter(|statement| statement.signer() == signer)

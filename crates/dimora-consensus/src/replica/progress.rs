@@ -1,7 +1,6 @@
 //! This node's role, and what it tells its peers and its operator about itself.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dimora_types::{
     Height, InstanceId, InstanceStatus, NodeId, NodeStatus, PeerMessage, Progress, ReplicaStatus,
@@ -13,6 +12,7 @@ use crate::api::{Event, Now, Recipient};
 use crate::environment::MessageResult;
 use crate::flow_control::FlowControl;
 use crate::instance::Instance;
+use crate::peers::Peers;
 use crate::timers::Timer;
 
 #[derive(Debug, Default)]
@@ -27,7 +27,7 @@ pub struct Announcements {
 impl Replica {
     pub(super) fn handle_link(&mut self, peer: NodeId, is_connected: bool) {
         if peer != self.env.node && peer.index() < self.env.committee.node_count() {
-            self.peers[peer].is_connected = is_connected;
+            self.peers.set_connected(peer, is_connected);
             self.peers[peer].flow_control = FlowControl::default();
         }
     }
@@ -37,28 +37,16 @@ impl Replica {
         from: NodeId,
         progress: Arc<Progress>,
     ) -> MessageResult {
-        if progress.certified_heights.len() != self.lanes.len()
-            || progress.instances.len() != self.instances.len()
-            || progress.key_changes.replaced_counts.len() != self.lanes.len()
-        {
-            return Err("progress with the wrong number of lanes or instances");
-        }
+        Peers::check_progress(&self.env, &progress)?;
         let master_progress = &progress.instances[InstanceId::MASTER.index()];
         self.refute_master_progress(from, master_progress);
         self.record_announced_tip(from, master_progress);
-        self.note_key_claims(from, &progress);
-        self.peers[from].record_progress(progress, self.env.uptime());
-        self.record_round_trip(from);
+        let previous = self.peers[from].last_progress();
+        if self.peers.key_lease().is_affected_by(previous, &progress) {
+            self.timers.expire(Timer::KeyLease);
+        }
+        self.peers.record_progress(&self.env, from, progress);
         Ok(())
-    }
-
-    pub(super) fn count_voting_nodes(&self, uptime: Duration) -> usize {
-        let peer_count = self
-            .peers
-            .iter()
-            .filter(|(_, peer)| peer.is_voting(uptime))
-            .count();
-        peer_count + usize::from(self.env.is_voting())
     }
 
     /// Returns true if 2f+1 voting peers are at least a window ahead of this node's log.
@@ -84,7 +72,7 @@ impl Replica {
             self.outbox.report(Event::RoleChanged(role));
             self.timers.expire(Timer::Progress);
         }
-        let voting_node_count = self.count_voting_nodes(uptime);
+        let voting_node_count = self.peers.count_voting_nodes(&self.env, uptime);
         let has_quorum = voting_node_count >= self.env.committee.quorum();
         if std::mem::replace(&mut self.env.has_quorum, has_quorum) != has_quorum {
             self.outbox.report(Event::QuorumChanged {
@@ -107,7 +95,7 @@ impl Replica {
             std::mem::replace(&mut self.announcements.tick_sequence, sequence) != sequence;
         let duration = self.env.config.tick_interval * u32::from(has_signed);
         self.env.are_heartbeats_requested =
-            has_quorum && self.peers.grant_heartbeats(self.env.node, duration, uptime);
+            has_quorum && self.peers.grant_heartbeats(&self.env, duration);
     }
 
     pub(super) fn send_progress(&mut self) {
@@ -124,11 +112,11 @@ impl Replica {
             first_block_height: self.announcements.first_block_height,
             rule_version: self.delivery.rule_version() as u8,
             process_id: self.recovery.get_process_id(),
-            duplicated_nodes: self.list_duplicated_peers(),
+            duplicated_nodes: self.peers.list_duplicated_nodes(self.env.uptime()),
             echoed_uptimes_ms: (self.peers.iter())
                 .map(|(_, peer)| peer.last_progress().map_or(0, |it| it.uptime_ms))
                 .collect(),
-            key_changes: self.key_lease.own_changes.clone(),
+            key_changes: self.peers.key_lease().own_changes().clone(),
             sync_ms: convert_to_ms(self.committer.get_sync_duration(self.env.uptime())),
         };
         self.outbox
@@ -144,7 +132,7 @@ impl Replica {
             && self.may_sign_statements()
             && !self.outbox.is_statement_due()
             && self.committer.get_wait(uptime).is_zero()
-            && let Some(statement) = self.peers[self.env.node].statement.clone()
+            && let Some(statement) = self.peers[self.env.node].statement().cloned()
         {
             self.restart_timer(Timer::StatementRepeat);
             self.outbox
@@ -165,7 +153,7 @@ impl Replica {
                     .last_progress()
                     .map_or(0, |progress| progress.block_height),
                 lane_bytes: lane.store.pending_bytes() as u64,
-                invalid_message_count: peer.invalid_message_count,
+                invalid_message_count: peer.invalid_message_count(),
                 service: None,
             })
             .collect();
@@ -181,7 +169,7 @@ impl Replica {
             agreed_height: self.get_signable_height(),
 
             ledger_time: self.announcements.ledger_time,
-            voting_node_count: self.count_voting_nodes(now.uptime) as u32,
+            voting_node_count: self.peers.count_voting_nodes(&self.env, now.uptime) as u32,
             quorum: self.env.committee.quorum() as u32,
             recovering_lanes: self.list_recovering_lanes(),
             certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),

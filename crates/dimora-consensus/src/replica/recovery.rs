@@ -138,7 +138,7 @@ impl Replica {
         if self.recovery.is_awaiting_founding(&self.env.committee) {
             return;
         }
-        let attested_time = self.read_clocks(self.env.now).get_attested_time();
+        let attested_time = self.peers.read_clocks(&self.env).get_attested_time();
         let (recovery, uptime) = (&mut self.recovery, self.env.uptime());
         let node_count = recovery.responses.len() + 1;
         if node_count < self.env.committee.quorum() || attested_time.is_none() {
@@ -185,7 +185,7 @@ impl Replica {
             .sequence
             .max(self.recovery.current_key_sequence)
             .saturating_add(FORGOTTEN_SEQUENCE_COUNT);
-        let attested_time = self.read_clocks(self.env.now).get_attested_time();
+        let attested_time = self.peers.read_clocks(&self.env).get_attested_time();
         let time_ms = attested_time.unwrap_or(self.env.now.wall).0;
         let clock_sequence = time_ms.saturating_mul(SEQUENCES_PER_MS).min(u64::MAX / 2);
         self.commits.sequence = if known_sequence <= clock_sequence {

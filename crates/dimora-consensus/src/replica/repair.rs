@@ -130,8 +130,8 @@ impl Replica {
             let (above_height, missing) = self.lanes[lane.index()].find_gap(committed_tips);
             // Behind a queue the missing batches are on their way, and copies would lengthen it. An owner
             // can send slowly on purpose, so that holds back no certified batch.
-            let is_queued = self.peers.queues.is_congested()
-                || self.measure_queue_delay(lane) > Some(Duration::ZERO);
+            let is_queued = self.peers.queues().is_congested()
+                || self.peers.measure_queue_delay(&self.env, lane) > Some(Duration::ZERO);
             if missing.is_none()
                 && is_queued
                 && self.env.uptime() < self.repair.streaming_until[lane.index()]
@@ -140,7 +140,7 @@ impl Replica {
                 continue;
             }
             let get_ack = |peer: &Peer| -> Option<Tip> {
-                let statement = peer.statement.as_ref()?;
+                let statement = peer.statement()?;
                 let budget = self.repair.discard_budgets.get(&(lane, statement.signer()));
                 let has_room =
                     budget.is_none_or(|it| it.has_room(RETRY_INTERVAL, self.env.uptime()));

@@ -6,8 +6,8 @@ use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip, get_rank}
 use dimora_watchdog::Watchdog;
 
 use super::{
-    Replica, ReplicaOptions, admission, agreement, block_sync, forwarding, group_commit, key_lease,
-    progress, recovery, repair, resends, verification, view_change,
+    Replica, ReplicaOptions, admission, agreement, block_sync, forwarding, group_commit, progress,
+    recovery, repair, resends, verification, view_change,
 };
 use crate::api::Now;
 use crate::delivery::Delivery;
@@ -50,12 +50,12 @@ impl Replica {
         // An orphan statement binds the node, but is never sent: it may ack batches that no disk holds.
         for record in &records[..recovered.journal_records.len()] {
             if let JournalRecord::Statement(statement) = record {
-                peers[statement.signer()].statement = Some(statement.clone());
+                peers.record_statement(statement.clone());
             }
         }
         let node_count = committee.node_count();
         let own = (records.iter().rev()).find_map(|record| record.get_own_statement(node));
-        let shown = peers[node].statement.as_ref().map(|it| it.content());
+        let shown = peers[node].statement().map(|it| it.content());
         let mut commits = group_commit::CommitState::default();
         commits.sequence = own.map_or(0, |it| it.sequence);
         commits.withheld_statement = own.filter(|_| own != shown).cloned();
@@ -87,7 +87,7 @@ impl Replica {
             replacement: Replacement::new(&committee),
             outbox: Outbox::default(),
             unchecked_statements: Default::default(),
-            key_lease: key_lease::KeyLease::new(&committee),
+            signable_height: 0,
             delivery: Delivery::new(recovered.last_proposal.as_deref(), &config),
             replies: ReplyCollector::new(tip.height),
             admission: admission::AdmissionQueue::default(),

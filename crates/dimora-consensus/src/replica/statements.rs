@@ -26,7 +26,7 @@ impl Replica {
         let newest = self
             .unchecked_statements
             .get(&from)
-            .or(self.peers[from].statement.as_ref());
+            .or(self.peers[from].statement());
         // The thief of a former key may have signed any sequence number. A node that was hostile may have
         // signed the greatest one, which all its later statements then have.
         let is_newer = |newest: &Arc<SignedStatement>| {
@@ -49,7 +49,7 @@ impl Replica {
     fn pass_lost_statement(&mut self, statement: &Arc<SignedStatement>) -> MessageResult {
         if !self.may_sign_statements()
             || statement.sequence < self.commits.sequence
-            || self.peers[self.env.node].statement.as_ref() == Some(statement)
+            || self.peers[self.env.node].statement() == Some(statement)
         {
             return Ok(());
         }
@@ -71,9 +71,7 @@ impl Replica {
         let progress = self.master().get_progress();
         let has_quorum_above = |phase, height| {
             let statements = self.peers.iter().filter_map(|(node, peer)| {
-                self.unchecked_statements
-                    .get(&node)
-                    .or(peer.statement.as_ref())
+                self.unchecked_statements.get(&node).or(peer.statement())
             });
             let votes = statements.filter_map(|statement| statement.votes.first());
             votes
@@ -94,11 +92,13 @@ impl Replica {
             if !statement.is_authentic(&self.env.committee) {
                 let verify = |keys: &_| statement.is_authentic(keys);
                 if let Err(cause) = self.env.check_revoked_signers("invalid statement", verify) {
-                    self.report_invalid_message(peer, cause);
+                    self.peers
+                        .report_invalid_message(peer, cause, &mut self.outbox);
                 }
             } else if !statement.is_under_retiring_key(&self.env.committee)
                 && self
-                    .key_lease
+                    .peers
+                    .key_lease()
                     .admits_statement(&statement, &self.env.committee)
             {
                 self.record_statement(statement);
@@ -115,8 +115,7 @@ impl Replica {
             instance.record_votes(&statement);
             self.view_changes.has_new_votes |= votes.voted_view > instance.view();
         }
-        let signer = statement.signer();
-        self.peers[signer].statement = Some(statement);
+        self.peers.record_statement(statement);
         self.needs_advance = true;
     }
 }

@@ -11,8 +11,7 @@ use dimora_types::{
 };
 
 use super::Replica;
-use crate::api::Now;
-use crate::clocks::Clocks;
+use crate::peers::Clocks;
 
 /// A proposal is dated so that it is at most this old after the sync that precedes its sending.
 const MAX_DEPARTURE_AGE: Duration = Duration::from_secs(1);
@@ -40,14 +39,9 @@ impl AcceptedTimes {
 }
 
 impl Replica {
-    pub(super) fn read_clocks(&self, now: Now) -> Clocks {
-        self.peers
-            .read_clocks(&self.env.committee, self.env.node, now)
-    }
-
     /// Returns the time for this node's next proposal. It does not fall when the disk becomes faster.
     pub(super) fn date_proposal(&mut self, id: InstanceId) -> Option<Timestamp> {
-        let time = self.read_clocks(self.env.now).choose_proposal_time()?;
+        let time = self.peers.read_clocks(&self.env).choose_proposal_time()?;
         if !id.is_master() {
             return Some(time);
         }
@@ -65,7 +59,7 @@ impl Replica {
         if master.primary() != self.env.node || !self.env.is_voting() || !self.env.has_quorum {
             return;
         }
-        let clocks = self.read_clocks(self.env.now);
+        let clocks = self.peers.read_clocks(&self.env);
         let lead = self.proposer.dated_at.saturating_sub(self.env.uptime());
         let find_reason = |proposal: &Arc<SignedProposal>| match proposal.time {
             Some(time) if proposal.rule_version == RuleVersion::CURRENT => (clocks
@@ -128,9 +122,7 @@ impl Replica {
         if times.checked_height >= accepted_height {
             return;
         }
-        let clocks = self
-            .peers
-            .read_clocks(&self.env.committee, self.env.node, self.env.now);
+        let clocks = self.peers.read_clocks(&self.env);
         times.backdated_height = (master.get_proposals_above(times.checked_height))
             .take_while(|proposal| proposal.height() <= accepted_height)
             .filter(|proposal| proposal.time.is_some_and(|time| clocks.is_backdated(time)))
@@ -150,7 +142,7 @@ impl Replica {
         (master.get_proposals_above(master.get_progress().prepared_height))
             .take_while(|it| it.height() <= self.proposer.accepted_times.backdated_height)
             .filter_map(|proposal| proposal.time)
-            .any(|time| self.read_clocks(self.env.now).is_expiring(time))
+            .any(|time| self.peers.read_clocks(&self.env).is_expiring(time))
             || self.holds_retiring_proposal()
     }
 

@@ -62,7 +62,7 @@ impl Replica {
         let (instance, uptime) = (&self.instances[index], self.env.uptime());
         let (accepted_height, allowance) = (
             instance.accepted_height(),
-            self.peers.queues.get_allowance(),
+            self.peers.queues().get_allowance(),
         );
         let is_unproven = |last_height| {
             let mut tips = instance.list_unproven_tips(accepted_height, last_height, &self.lanes);

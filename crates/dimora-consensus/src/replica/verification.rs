@@ -115,7 +115,7 @@ impl Replica {
             }
             if wait >= VERIFIER_TIMEOUT {
                 let is_late = |node: &NodeId| {
-                    let statement = self.peers[*node].statement.as_ref();
+                    let statement = self.peers[*node].statement();
                     statement.is_none_or(|statement| statement.acks[owner].verified_height < height)
                 };
                 let late_count = if wait >= 2 * VERIFIER_TIMEOUT {

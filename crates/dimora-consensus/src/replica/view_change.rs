@@ -49,7 +49,7 @@ impl ViewChangeState {
 
 impl Replica {
     pub(super) fn get_repeat_interval(&self) -> Duration {
-        REPEAT_INTERVAL + self.peers.queues.get_allowance() * 2
+        REPEAT_INTERVAL + self.peers.queues().get_allowance() * 2
     }
 
     pub(super) fn is_awaiting_new_view(&self, id: InstanceId) -> bool {
@@ -345,7 +345,10 @@ impl Replica {
             && get_rank(Some(base)) > get_rank(instance.lock())
             && base.verify(Phase::Prepare, &self.env.committee)
             && instance.may_adopt_lock(base, &self.env.committee)
-            && self.key_lease.admits_lock(base, &self.env.committee)
+            && self
+                .peers
+                .key_lease()
+                .admits_lock(base, &self.env.committee)
         {
             instance.adopt_certificate(Phase::Prepare, base.clone());
         }

@@ -1,18 +1,17 @@
-//! What this node knows about each node: its newest statement, its progress and its clock.
+//! What this node knows about one node: its newest statement, its progress, its clock and its delays.
 
-use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Committee, NodeId, Progress, Role, SignedStatement, Timestamp};
+use dimora_types::{NodeId, Progress, Role, SignedStatement, Timestamp};
 use dimora_watchdog::limits::COOLDOWN;
 
+use super::clocks::MAX_SKEW;
+use super::link_queues::{LongMinimum, ShortMinimum};
+use super::processes::PeerProcesses;
 use crate::api::Now;
 use crate::budget::Budget;
-use crate::clocks::{Clocks, MAX_SKEW};
 use crate::flow_control::FlowControl;
-use crate::link_queues::{LinkQueues, LongMinimum, ShortMinimum};
-use crate::processes::PeerProcesses;
 
 /// A peer is responsive for this long after it has announced its progress.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,29 +34,71 @@ const HEARTBEAT_DIVISOR: u32 = 50;
 
 #[derive(Debug, Default)]
 pub struct Peer {
-    pub is_connected: bool,
-    pub statement: Option<Arc<SignedStatement>>,
+    pub(super) is_connected: bool,
+    pub(super) statement: Option<Arc<SignedStatement>>,
     /// The newest announcement, and the uptime at which it arrived.
     progress: Option<(Arc<Progress>, Duration)>,
-    pub invalid_message_count: u64,
+    pub(super) invalid_message_count: u64,
     pub flow_control: FlowControl,
-    pub processes: PeerProcesses,
+    processes: PeerProcesses,
     /// The age of the echo in each announcement.
-    pub round_trip: ShortMinimum,
-    pub long_term_round_trip: LongMinimum,
+    pub(super) round_trip: ShortMinimum,
+    pub(super) long_term_round_trip: LongMinimum,
     /// The duration of the node's group commits.
-    pub sync: ShortMinimum,
+    pub(super) sync: ShortMinimum,
     fetch_budget: Budget,
     end_of_answer_budget: Budget,
     heartbeat_budget: Budget,
 }
 
 impl Peer {
-    pub fn record_progress(&mut self, progress: Arc<Progress>, uptime: Duration) {
+    pub fn is_connected(&self) -> bool {
+        self.is_connected
+    }
+
+    /// The newest statement that has been counted.
+    pub fn statement(&self) -> Option<&Arc<SignedStatement>> {
+        self.statement.as_ref()
+    }
+
+    pub fn invalid_message_count(&self) -> u64 {
+        self.invalid_message_count
+    }
+
+    pub(super) fn record_progress(
+        &mut self,
+        progress: Arc<Progress>,
+        own_node: NodeId,
+        uptime: Duration,
+    ) {
         self.processes
             .record_announcement(progress.process_id, uptime);
-        (self.sync).record_sample(Duration::from_millis(progress.sync_ms), uptime);
+        let sync_duration = Duration::from_millis(progress.sync_ms);
+        self.sync.record_sample(sync_duration, uptime);
         self.progress = Some((progress, uptime));
+        if let Some(age) = self.measure_echo_age(own_node, uptime) {
+            self.round_trip.record_sample(age, uptime);
+            self.long_term_round_trip.record_sample(age, uptime);
+        }
+    }
+
+    pub(super) fn has_second_process(&self, uptime: Duration) -> bool {
+        self.processes.has_second_process(uptime)
+    }
+
+    /// Charges the past `duration` if the peer asks for empty batches in `lane`, and returns true if it
+    /// has budget left for more.
+    pub(super) fn grant_heartbeats(
+        &mut self,
+        lane: NodeId,
+        duration: Duration,
+        uptime: Duration,
+    ) -> bool {
+        let cost = duration * HEARTBEAT_DIVISOR;
+        let burst = HEARTBEAT_BURST * HEARTBEAT_DIVISOR;
+        (self.get_progress(uptime)).is_some_and(|progress| progress.heartbeat_lanes.contains(&lane))
+            && self.heartbeat_budget.try_charge_cost(cost, burst, uptime)
+            && self.heartbeat_budget.has_room(burst, uptime)
     }
 
     pub fn last_progress(&self) -> Option<&Progress> {
@@ -92,8 +133,9 @@ impl Peer {
         )
     }
 
-    /// Returns `None` after a silence of `COOLDOWN`, so that a return can end a view only that often.
-    fn extrapolate_clock(&self, uptime: Duration) -> Option<Timestamp> {
+    /// Returns the peer's last announced clock plus the time since. It is `None` after a silence of
+    /// `COOLDOWN`, so that a peer that returns with another clock can end a view at most that often.
+    pub(super) fn extrapolate_clock(&self, uptime: Duration) -> Option<Timestamp> {
         let (progress, received_at) = self.progress.as_ref()?;
         let silence = uptime.saturating_sub(*received_at);
         (silence < COOLDOWN).then(|| progress.clock.saturating_add(silence))
@@ -126,79 +168,5 @@ impl Peer {
     pub fn charge_fetch_budget(&mut self, byte_count: usize, uptime: Duration) {
         let cost = Duration::from_secs_f64(byte_count as f64 / FETCH_BYTES_PER_S);
         self.fetch_budget.charge_cost(cost, uptime);
-    }
-}
-
-/// One entry per node. This node's own entry holds only its statement and its syncs.
-#[derive(Debug)]
-pub struct Peers {
-    peers: Vec<Peer>,
-    pub queues: LinkQueues,
-}
-
-impl Peers {
-    pub fn new(committee: &Committee) -> Self {
-        let peers = committee.nodes().map(|_| Peer::default()).collect();
-        Self {
-            peers,
-            queues: LinkQueues::default(),
-        }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> + Clone {
-        self.peers
-            .iter()
-            .enumerate()
-            .map(|(index, peer)| (NodeId(index as u8), peer))
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
-        self.peers.iter_mut()
-    }
-
-    pub fn get_statements(&self) -> impl Iterator<Item = &Arc<SignedStatement>> {
-        self.peers.iter().filter_map(|peer| peer.statement.as_ref())
-    }
-
-    /// Returns the responsive peers, each with its newest announcement.
-    pub fn get_responsive(&self, uptime: Duration) -> impl Iterator<Item = (NodeId, &Progress)> {
-        self.iter()
-            .filter_map(move |(node, peer)| Some((node, peer.get_progress(uptime)?)))
-    }
-
-    /// Charges the past `duration` to each peer that asks for empty batches in `lane` and has the budget.
-    /// Returns true if one of them has budget left.
-    pub fn grant_heartbeats(&mut self, lane: NodeId, duration: Duration, uptime: Duration) -> bool {
-        let [cost, burst] = [duration, HEARTBEAT_BURST].map(|it| it * HEARTBEAT_DIVISOR);
-        let mut is_granted = false;
-        for peer in &mut self.peers {
-            is_granted |= (peer.get_progress(uptime))
-                .is_some_and(|progress| progress.heartbeat_lanes.contains(&lane))
-                && peer.heartbeat_budget.try_charge_cost(cost, burst, uptime)
-                && peer.heartbeat_budget.has_room(burst, uptime);
-        }
-        is_granted
-    }
-
-    pub fn read_clocks(&self, committee: &Committee, own_node: NodeId, now: Now) -> Clocks {
-        let estimates = (self.peers.iter()).filter_map(|peer| peer.estimate_clock(own_node, now));
-        let absent_clocks = (self.peers.iter())
-            .filter(|peer| peer.get_progress(now.uptime).is_none())
-            .filter_map(|peer| peer.extrapolate_clock(now.uptime));
-        Clocks::new(now.wall, estimates, committee).with_absent_clocks(absent_clocks)
-    }
-}
-
-impl Index<NodeId> for Peers {
-    type Output = Peer;
-
-    fn index(&self, node: NodeId) -> &Peer {
-        &self.peers[node.index()]
-    }
-}
-
-impl IndexMut<NodeId> for Peers {
-    fn index_mut(&mut self, node: NodeId) -> &mut Peer {
-        &mut self.peers[node.index()]
     }
 }
