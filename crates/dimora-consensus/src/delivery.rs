@@ -6,15 +6,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dimora_types::{
-    BatchFilter, Block, GroupCommit, Height, NodeId, RuleVersion, SignedProposal, Tip,
-};
+use dimora_types::{BatchFilter, Block, Height, NodeId, RuleVersion, SignedProposal, Tip};
 
 use crate::api::HaltReason;
 use crate::committed::{CommitProof, CommittedProposals};
 use crate::config::Config;
+use crate::environment::Environment;
 use crate::instance::ProposalStore;
-use crate::lane::{Lane, get_uncommitted_limit};
+use crate::lanes::{Availability, Lane, Lanes};
+use crate::outbox::Outbox;
 
 /// Committed proposals are kept for two windows above the last block and below the newest one, and
 /// for at least the ranges that a node fetches at once.
@@ -37,8 +37,6 @@ pub struct Delivery {
     /// The proposal and the size of each recent block.
     recent: VecDeque<(Arc<SignedProposal>, usize)>,
     recent_bytes: usize,
-    /// The limit on a lane's certificates of delivered batches.
-    max_proof_count: usize,
 }
 
 impl Delivery {
@@ -51,7 +49,6 @@ impl Delivery {
             agreed_height: 0,
             recent: VecDeque::new(),
             recent_bytes: 0,
-            max_proof_count: get_uncommitted_limit(config) as usize,
         }
     }
 
@@ -115,7 +112,7 @@ impl Delivery {
     pub fn has_data(&self, height: Height, lanes: &[Lane]) -> bool {
         self.committed.get(height).is_some_and(|proposal| {
             let mut pairs = lanes.iter().zip(&proposal.cut.0);
-            pairs.all(|(lane, tip)| lane.store.find_complete_height() >= tip.height)
+            pairs.all(|(lane, tip)| lane.store().find_complete_height() >= tip.height)
         })
     }
 
@@ -123,9 +120,9 @@ impl Delivery {
     pub fn build_batch_filter(&self, height: Height, lanes: &[Lane]) -> BatchFilter {
         let ranges = lanes.iter().enumerate().map(|(index, lane)| {
             let end = self.committed.get(height).map_or(Height::MAX, |proposal| {
-                lane.store.find_chain_end(proposal.cut.0[index]).height + 1
+                lane.store().find_chain_end(proposal.cut.0[index]).height + 1
             });
-            lane.store.find_complete_height() + 1..end
+            lane.store().find_complete_height() + 1..end
         });
         BatchFilter(ranges.collect())
     }
@@ -157,7 +154,7 @@ impl Delivery {
         proposal: &Arc<SignedProposal>,
         proof: CommitProof,
         store: &ProposalStore,
-        lanes: &mut [Lane],
+        lanes: &mut Lanes,
     ) -> Result<(), HaltReason> {
         self.rule_version = self.rule_version.max(proposal.rule_version);
         let (mut tip, mut next) = (proposal.tip(), Some(proposal));
@@ -174,7 +171,7 @@ impl Delivery {
     }
 
     /// Compares a tip that a commit certificate covers with what the log or replies have supplied.
-    fn confirm_tip(&mut self, tip: Tip, lanes: &mut [Lane]) -> Result<(), HaltReason> {
+    fn confirm_tip(&mut self, tip: Tip, lanes: &mut Lanes) -> Result<(), HaltReason> {
         let (height, known) = (tip.height, self.get_proposal(tip.height).cloned());
         let known_tip = known.as_ref().map(|proposal| proposal.tip());
         match known_tip.or((height == self.tip.height).then_some(self.tip)) {
@@ -191,46 +188,37 @@ impl Delivery {
         Ok(())
     }
 
-    /// Returns the next block if its proposal and batches are in memory, and adds it to `writes`.
+    /// Returns the next block if its proposal and batches are in memory, and adds it to the next group commit.
     pub fn deliver_block(
         &mut self,
-        lanes: &mut [Lane],
-        writes: &mut GroupCommit,
+        env: &Environment,
+        lanes: &mut Lanes,
+        outbox: &mut Outbox,
     ) -> Result<Option<Arc<Block>>, HaltReason> {
         let height = self.tip.height + 1;
         let Some(proposal) = self.committed.get(height).cloned() else {
             return Ok(None);
         };
-        let mut is_complete = true;
-        for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
-            let (end, delivered) = (lane.prepare_delivery(*tip), lane.store.delivered());
-            if proposal.parent != self.tip || (end.height <= delivered.height && end != delivered) {
-                return Err(HaltReason::Forked { height });
-            }
-            is_complete &= end == delivered;
+        if proposal.parent != self.tip {
+            return Err(HaltReason::Forked { height });
         }
-        if !is_complete {
-            return Ok(None);
+        match lanes.prepare_delivery(&proposal.cut) {
+            Availability::Complete => {}
+            Availability::MissingBatches => return Ok(None),
+            Availability::Forked => return Err(HaltReason::Forked { height }),
         }
-        let batches = (lanes.iter_mut().zip(&proposal.cut.0))
-            .map(|(lane, tip)| {
-                let batches = lane.store.deliver(*tip, &mut writes.batches);
-                lane.limit_delivered_proofs(self.max_proof_count);
-                lane.pacing.unexecuted.push_back(batches.iter().collect());
-                batches
-            })
-            .collect();
+        let batches = lanes.deliver_cut(env, &proposal.cut, outbox);
         let block = Arc::new(Block::assemble(proposal, batches));
         if self.committed.remove(height) == Some(CommitProof::Votes) {
             self.agreed_height = height;
         }
         self.tip = block.proposal.tip();
         self.retain_recent(&block, lanes);
-        writes.blocks.push(block.clone());
+        outbox.writes_mut().blocks.push(block.clone());
         Ok(Some(block))
     }
 
-    fn retain_recent(&mut self, block: &Block, lanes: &mut [Lane]) {
+    fn retain_recent(&mut self, block: &Block, lanes: &mut Lanes) {
         let size_bytes = block
             .batches
             .iter()
@@ -242,18 +230,14 @@ impl Delivery {
             && let Some((proposal, size_bytes)) = self.recent.pop_front()
         {
             self.recent_bytes -= size_bytes;
-            for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
-                lane.store.drop_recent(tip.height);
-            }
+            lanes.drop_delivered(&proposal.cut);
         }
     }
 }
 
-fn mark_cut(lanes: &mut [Lane], proposal: &SignedProposal, proof: CommitProof) {
-    for (lane, tip) in lanes.iter_mut().zip(&proposal.cut.0) {
-        match proof {
-            CommitProof::Replies => lane.mark_attested(*tip),
-            CommitProof::Votes => lane.mark_committed(*tip),
-        }
+fn mark_cut(lanes: &mut Lanes, proposal: &SignedProposal, proof: CommitProof) {
+    match proof {
+        CommitProof::Replies => lanes.mark_attested(&proposal.cut),
+        CommitProof::Votes => lanes.mark_committed(&proposal.cut),
     }
 }

@@ -94,6 +94,29 @@ impl TimerTable {
     }
 }
 
+/// Times one subject, such as a height, for as long as a sampled condition holds for it.
+#[derive(Clone, Debug, Default)]
+pub struct ConditionTimer<T>(Option<(T, Duration)>);
+
+impl<T> ConditionTimer<T> {
+    /// Keeps the subject while `is_pending` holds for it, and otherwise starts to time `candidate`.
+    pub fn update_subject(
+        &mut self,
+        candidate: T,
+        is_pending: impl Fn(&T) -> bool,
+        uptime: Duration,
+    ) {
+        let mut entries = self.0.take().into_iter().chain([(candidate, uptime)]);
+        self.0 = entries.find(|(subject, _)| is_pending(subject));
+    }
+
+    /// Returns the subject if it has been pending for `timeout`.
+    pub fn find_overdue(&self, timeout: Duration, uptime: Duration) -> Option<&T> {
+        let (subject, since) = self.0.as_ref()?;
+        (uptime >= *since + timeout).then_some(subject)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -114,5 +137,16 @@ mod tests {
         assert_eq!(timers.get_next_deadline(), from_ms(105));
         timers.set_deadline(Timer::GroupCommit, None);
         assert_eq!(timers.get_next_deadline(), from_ms(125));
+    }
+
+    #[test]
+    fn later_candidates_do_not_restart_the_timer_of_a_pending_subject() {
+        let mut timer = ConditionTimer::default();
+        timer.update_subject(5, |height| *height > 0, from_ms(0));
+        timer.update_subject(9, |height| *height > 4, from_ms(80));
+        assert_eq!(timer.find_overdue(from_ms(100), from_ms(100)), Some(&5));
+        timer.update_subject(9, |height| *height > 5, from_ms(120));
+        assert_eq!(timer.find_overdue(from_ms(100), from_ms(219)), None);
+        assert_eq!(timer.find_overdue(from_ms(100), from_ms(220)), Some(&9));
     }
 }

@@ -15,7 +15,7 @@ use dimora_types::{Cut, Height, NodeId, RuleVersion, SignedProposal, Timestamp, 
 use super::Instance;
 use crate::budget::Budget;
 use crate::config::Config;
-use crate::lane::Lane;
+use crate::lanes::Lane;
 use crate::tally::Vote;
 
 /// A token bucket with one token per height.

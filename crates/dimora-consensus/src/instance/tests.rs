@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{Ack, Digest, Proposal, RuleVersion, SecretKey, Signable, Timestamp, View};
 
 use super::*;
-use crate::lane::Lane;
+use crate::lanes::Lane;
 
 const WINDOW: Height = 512;
 

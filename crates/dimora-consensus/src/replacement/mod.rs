@@ -190,7 +190,7 @@ impl Replica {
                 true => locked,
                 false => &master.get_accepted()?.cut,
             };
-            let mut lanes = locked.0.iter().zip(&proposed.0).zip(&self.lanes);
+            let mut lanes = locked.0.iter().zip(&proposed.0).zip(self.lanes.iter());
             Some(lanes.any(|((locked, proposed), lane)| {
                 locked.height.min(proposed.height) > lane.committed_height()
             }))

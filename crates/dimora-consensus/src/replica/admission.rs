@@ -12,7 +12,7 @@ use dimora_types::{Batch, MAX_BATCH_REQUEST_COUNT, NodeId, PeerMessage, SignedRe
 use super::Replica;
 use super::resends::Stage;
 use crate::api::{Admission, Recipient};
-use crate::lane::{Load, StoredBatch, Verification};
+use crate::lanes::{Backlog, compute_batch_size};
 
 /// A batch takes no further request beyond this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
@@ -20,10 +20,6 @@ const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// How far a node's own evidence may take the queue beyond the lane's budget. Each view can add a
 /// request, and a view needs no commit to end (T4).
 const MAX_EVIDENCE_BYTES: usize = 16 << 20;
-
-/// The part of a certificate's or a write's delay that is not a queue. By withholding their acks, f nodes
-/// can add the round trip to the farthest correct node.
-const DELAY_ALLOWANCE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub struct AdmissionQueue {
@@ -87,7 +83,7 @@ impl Replica {
         let lane = &self.lanes[self.env.node.index()];
         let (submitter, byte_count) = (request.submitter(), request.encoded_len());
         let unsealed_bytes = self.admission.queued_bytes + self.resends.held_bytes();
-        let sealed_bytes = lane.store.pending_bytes() + lane.pacing.count_unexecuted_bytes();
+        let sealed_bytes = lane.store().pending_bytes() + lane.count_unexecuted_bytes();
         if sealed_bytes + unsealed_bytes + byte_count > self.env.config.lane_budget_bytes
             || !(self.admission_window).try_admit_request(submitter, byte_count, unsealed_bytes)
         {
@@ -104,41 +100,14 @@ impl Replica {
         Admission::Accepted
     }
 
-    /// Sets how much of each lane this node acks until the next tick.
     pub(super) fn pace_acks(&mut self) {
-        let loads = self
-            .lanes
-            .iter_mut()
-            .map(|lane| lane.measure_outstanding_load());
-        let greatest_count = loads.map(|load| load.operation_count).max().unwrap_or(0);
-        let durable_height = self.committer.durable_height();
-        let share = self.execution_share.update_share(
-            self.replies.executed_height(),
-            durable_height,
-            greatest_count,
-            self.env.uptime(),
-        );
-        for lane in &mut self.lanes {
-            let held_count = lane.measure_held_operations(self.env.uptime());
-            lane.pacing.limit = Load {
-                bytes: self.env.config.lane_budget_bytes,
-                operation_count: (share + held_count).min(self.execution_share.get_max_share()),
-            };
-        }
-        self.limit_lane_rates();
-    }
-
-    /// The time to this node's own certificates covers its links, and its peers' disks and verifiers.
-    fn limit_lane_rates(&mut self) {
-        let uptime = self.env.uptime();
-        let delay = (self.congestion.get_queueing_delay(uptime))
-            .max(self.committer.get_wait(uptime))
-            .saturating_sub(DELAY_ALLOWANCE)
-            .max(self.execution_share.get_delay(uptime));
-        let lanes = self.lanes.iter_mut();
-        let mut accounts: Vec<_> = lanes.map(|lane| &mut lane.pacing.rate_account).collect();
-        self.lane_rate
-            .update_accounts(&mut accounts, self.env.node.index(), delay, uptime);
+        let backlog = Backlog {
+            executed_height: self.replies.executed_height(),
+            durable_height: self.committer.durable_height(),
+            certificate_delay: self.congestion.get_queueing_delay(self.env.uptime()),
+            write_delay: self.committer.get_wait(self.env.uptime()),
+        };
+        self.lanes.pace_acks(&self.env, backlog);
     }
 
     pub(super) fn release_held_resends(&mut self) {
@@ -176,7 +145,7 @@ impl Replica {
         }
         // An empty batch takes the same path as any other, so it exposes a dead primary (I5) and
         // keeps ledger time current. The voting nodes' turns are staggered, so that one usually suffices.
-        let undelivered_count = lane.tip().height - lane.store.delivered().height;
+        let undelivered_count = lane.tip().height - lane.store().delivered().height;
         if self.env.are_heartbeats_requested && undelivered_count < self.env.config.lane_window {
             return Some(sealed_at + self.env.config.batch_interval);
         }
@@ -204,14 +173,15 @@ impl Replica {
                 self.env.now.wall,
                 requests,
             ));
-            let mut stored = StoredBatch::new(batch.clone(), false, Verification::Valid);
-            stored.persist(&mut self.outbox.writes_mut().batches);
             (self.admission_window).record_batch(
                 batch.height(),
-                stored.size_bytes(),
+                compute_batch_size(&batch),
                 self.env.uptime(),
             );
-            self.store_batch(stored);
+            let notices = self
+                .lanes
+                .append_own_batch(&self.env, batch.clone(), &mut self.outbox);
+            self.dispatch(notices);
             self.congestion
                 .record_batch(batch.height(), self.env.uptime());
             self.outbox

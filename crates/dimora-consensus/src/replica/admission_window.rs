@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use dimora_types::{Height, Submitter};
 
-use crate::lane::{Lane, Load};
+use crate::lanes::{Lane, Load};
 
 /// The target is this much above twice the expected time to a certificate.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
@@ -118,7 +118,7 @@ impl AdmissionWindow {
             let heights = *counted_height + 1..=lane.certified().height;
             *counted_height = *heights.end();
             if let Some(limit) = &mut self.limit {
-                let batches = heights.map_while(|height| lane.store.get(height));
+                let batches = heights.map_while(|height| lane.store().get(height));
                 limit.round.certified_bytes += batches.collect::<Load>().bytes;
             }
         }

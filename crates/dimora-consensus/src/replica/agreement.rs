@@ -124,7 +124,7 @@ impl Replica {
             self.instances[proposal.instance.index()]
                 .prune_proposals(proposal.height(), proposal.height());
             // The master is judged only on batches that this node could prove to its primary.
-            let pairs = proposal.cut.0.iter().zip(&self.lanes);
+            let pairs = proposal.cut.0.iter().zip(self.lanes.iter());
             let heights: Vec<_> = pairs
                 .map(|(tip, lane)| tip.height.min(lane.certified().height))
                 .collect();
@@ -233,14 +233,16 @@ impl Replica {
         let instance = &self.instances[id.index()];
         let (parent, parent_cut) = instance.get_proposal_parent()?;
         let required_heights = instance.get_required_heights(parent.height);
-        let mut heights = self.get_certified_heights();
+        let mut heights = self.lanes.get_certified_heights();
         if let Some(policy) = &mut self.proposer.policy {
             let context = CutContext {
                 instance: id,
                 view: instance.view(),
                 parent: parent_cut,
                 required_heights: required_heights.as_deref(),
-                get_batch: &|lane, height| self.lanes.get(lane.index())?.store.get(height).cloned(),
+                get_batch: &|lane, height| {
+                    self.lanes.get(lane.index())?.store().get(height).cloned()
+                },
                 now: self.env.now,
             };
             policy.limit_heights(&context, &mut heights);

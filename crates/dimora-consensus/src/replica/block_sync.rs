@@ -167,7 +167,7 @@ impl Replica {
             let complete_heights = self
                 .lanes
                 .iter()
-                .map(|lane| lane.store.find_complete_height());
+                .map(|lane| lane.store().find_complete_height());
             let missing = self.delivery.find_missing_ancestor();
             sync.record_timeout((height, missing, complete_heights.collect()));
             // These come first, because the retry may occupy the only idle peer.

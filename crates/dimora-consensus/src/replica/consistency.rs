@@ -8,7 +8,7 @@ use dimora_types::{InstanceId, InstanceProgress, NodeId, PeerMessage, Tip};
 
 use super::Replica;
 use crate::api::Recipient;
-use crate::lane::build_tip_certificates;
+use crate::lanes::build_tip_certificates;
 
 impl Replica {
     pub(super) fn refute_master_progress(&mut self, peer: NodeId, theirs: &InstanceProgress) {

@@ -11,6 +11,7 @@ use super::Replica;
 use crate::api::{Effect, Recipient};
 use crate::committed::CommitProof;
 use crate::environment::MessageResult;
+use crate::notice::Notice;
 
 /// Half a window of blocks, and at least this many, may be on their way to the disk or in the
 /// executor's queue. With fewer, a node with slow syncs logs less than a quorum may commit (W8).
@@ -24,7 +25,7 @@ impl Replica {
         {
             return self.outbox.halt(reason);
         }
-        self.report_certified_heights();
+        self.dispatch(Notice::LanesCertified.into());
         let (id, heights, uptime) = (
             InstanceId::MASTER,
             proposal.cut.heights(),
@@ -113,7 +114,7 @@ impl Replica {
 
     /// A node that catches up acks nothing, so its unexecuted bytes need the same bound here (L5).
     pub(super) fn is_execution_busy(&self) -> bool {
-        let lane_bytes = (self.lanes.iter()).map(|lane| lane.pacing.count_unexecuted_bytes());
+        let lane_bytes = (self.lanes.iter()).map(|lane| lane.count_unexecuted_bytes());
         let limit = MIN_UNEXECUTED_BLOCK_LIMIT.max(self.env.config.proposal_window / 2);
         self.delivery.height() >= self.replies.executed_height() + limit
             || lane_bytes.sum::<usize>() >= self.lanes.len() * self.env.config.lane_budget_bytes
@@ -124,7 +125,7 @@ impl Replica {
         while !self.outbox.is_halted() && !self.is_execution_busy() {
             match self
                 .delivery
-                .deliver_block(&mut self.lanes, self.outbox.writes_mut())
+                .deliver_block(&self.env, &mut self.lanes, &mut self.outbox)
             {
                 Ok(Some(block)) => {
                     self.admission.delivered_at = self.env.uptime();
@@ -134,10 +135,8 @@ impl Replica {
                 Ok(None) => break,
                 Err(reason) => return self.outbox.halt(reason),
             }
-            for index in 0..self.lanes.len() {
-                for batch in self.lanes[index].store.take_abandoned() {
-                    self.requeue_requests(&batch);
-                }
+            for batch in self.lanes.take_abandoned_batches().collect::<Vec<_>>() {
+                self.requeue_requests(&batch);
             }
             self.prune_master_proposals();
         }
@@ -147,9 +146,7 @@ impl Replica {
     pub(super) fn handle_executed(&mut self, header: BlockHeader) {
         self.announcements.ledger_time = header.time;
         self.resends.record_execution();
-        for lane in &mut self.lanes {
-            lane.pacing.unexecuted.pop_front();
-        }
+        self.lanes.record_execution();
         // Peers may still need the reply for a recent block, even if its certificate is here.
         if self.replies.record_execution(header) || !self.block_sync.is_active() {
             self.replies.queue_own_reply(header);

@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use dimora_types::{Height, NodeId, Rank, get_next_epoch_origin, get_rank};
+use dimora_types::{Height, NodeId, Rank, get_rank};
 
 use super::Replica;
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
-use crate::lane::get_uncommitted_limit;
 use crate::tally::find_nth_highest;
 
 /// The height of a floor until this node holds a lock of the floor's view.
@@ -33,7 +32,9 @@ impl Replica {
         };
         let is_first_update = !std::mem::replace(&mut self.recovery.has_floors, true);
         if is_first_update {
-            self.set_lane_floors();
+            let lock = self.instances[0].lock();
+            self.lanes
+                .derive_floors(&self.env, lock.map(|it| &it.proposal.cut));
         }
         // This node can have signed for a view only after 2f others had entered it, and every 2f+1 peers
         // include a correct one of those. Further answers lower a bound that a false one has raised.
@@ -56,7 +57,7 @@ impl Replica {
     /// counts towards the quorum margin, so it must be able to stand in for any other node.
     fn check_lane_floors(&mut self) -> bool {
         let uptime = self.env.uptime();
-        let lanes = self.list_recovering_lanes().into_iter();
+        let lanes = self.lanes.list_recovering(&self.env).into_iter();
         let lane_count = lanes
             .filter(|owner| self.peers[*owner].is_voting(uptime))
             .count();
@@ -64,29 +65,6 @@ impl Replica {
             || (lane_count <= self.env.committee.max_faulty()
                 && uptime
                     >= *self.recovery.last_lanes_since.get_or_insert(uptime) + LAST_LANES_TIMEOUT)
-    }
-
-    /// The master's highest lock covers every cut that this node can have known to be committed.
-    fn set_lane_floors(&mut self) {
-        let locked_cut = self.master().lock().map(|lock| lock.proposal.cut.heights());
-        for (owner, lane) in self.env.committee.nodes().zip(&mut self.lanes) {
-            let locked_height = locked_cut
-                .as_ref()
-                .map_or(0, |heights| heights[owner.index()]);
-            lane.ack_floor = if owner == self.env.node {
-                get_own_floor(locked_height)
-            } else {
-                locked_height + get_uncommitted_limit(&self.env.config)
-            };
-        }
-    }
-
-    /// After damage to the log alone the votes are intact, but a peer may hold a batch that this node
-    /// has lost. It has signed batches only in the epoch of `lane_height` or an earlier one, because
-    /// it acks the origin of each of its epochs.
-    pub(super) fn end_own_epoch(&mut self, lane_height: Height) {
-        let lane = &mut self.lanes[self.env.node.index()];
-        lane.ack_floor = lane.ack_floor.max(get_own_floor(lane_height));
     }
 
     /// Only a lock of the floor's own view bounds the votes of that view. Its base may be higher
@@ -98,13 +76,6 @@ impl Replica {
                 instance.vote_floor = Some((view, height + 2 * self.env.config.proposal_window));
             }
         }
-    }
-
-    /// Returns the lanes whose floor is still ahead.
-    pub(super) fn list_recovering_lanes(&self) -> Vec<NodeId> {
-        let lanes = self.env.committee.nodes().zip(&self.lanes);
-        let recovering = lanes.filter(|(_, lane)| lane.certified().height < lane.ack_floor);
-        recovering.map(|(owner, _)| owner).collect()
     }
 
     /// An instance advances with any lane. A lane whose owner is down stays on the list until the
@@ -119,7 +90,7 @@ impl Replica {
         if self.instances.iter().any(is_floor_in_view) {
             self.env.committee.nodes().collect()
         } else {
-            self.list_recovering_lanes()
+            self.lanes.list_recovering(&self.env)
         }
     }
 
@@ -128,7 +99,7 @@ impl Replica {
             return JournalRecord::DataLost;
         }
         JournalRecord::Floors {
-            lanes: self.lanes.iter().map(|lane| lane.ack_floor).collect(),
+            lanes: self.lanes.iter().map(|lane| lane.ack_floor()).collect(),
             instances: self
                 .instances
                 .iter()
@@ -138,16 +109,9 @@ impl Replica {
     }
 
     pub(super) fn set_floors(&mut self, ack_floors: Vec<Height>, vote_floors: Vec<Option<Rank>>) {
-        for (lane, floor) in self.lanes.iter_mut().zip(ack_floors) {
-            lane.ack_floor = floor;
-        }
+        self.lanes.restore_floors(&ack_floors);
         for (instance, floor) in self.instances.iter_mut().zip(vote_floors) {
             instance.vote_floor = floor;
         }
     }
-}
-
-/// Returns the height of the origin that follows `lane_height`.
-fn get_own_floor(lane_height: Height) -> Height {
-    get_next_epoch_origin(lane_height).map_or(Height::MAX, |origin| origin.height)
 }

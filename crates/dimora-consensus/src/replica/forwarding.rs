@@ -10,7 +10,7 @@ use std::time::Duration;
 use dimora_types::{Committee, Height, NodeId, PeerMessage};
 
 use super::Replica;
-use crate::lane::build_cut_certificate;
+use crate::lanes::build_cut_certificate;
 use crate::tally::find_nth_highest;
 use crate::timers::Timer;
 
@@ -72,7 +72,7 @@ impl Replica {
             return;
         }
         self.forwarding.samples.truncate(SAMPLE_COUNT);
-        let heights = self.get_certified_heights();
+        let heights = self.lanes.get_certified_heights();
         self.forwarding.samples.push_front(heights);
         let Some(known_heights) = self.get_primary_heights() else {
             return;

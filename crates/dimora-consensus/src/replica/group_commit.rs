@@ -9,7 +9,7 @@ use crate::api::Recipient;
 use crate::group_commit::PendingWork;
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
-use crate::lane::Lane;
+use crate::lanes::Lane;
 use crate::timers::Timer;
 
 #[derive(Debug, Default)]

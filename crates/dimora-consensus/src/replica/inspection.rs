@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dimora_types::{Height, InstanceView, Role, SignedProposal, Tip};
 
 use super::Replica;
-use crate::lane::Lane;
+use crate::lanes::Lane;
 
 #[derive(Clone, Debug)]
 pub struct Inspection {
@@ -59,15 +59,15 @@ impl Replica {
             recent_block_count,
             unexecuted_block_count: self.resends.count_unexecuted_blocks(),
             view_change_count: view_change_counts.fold(0, usize::max),
-            recent_batch_count: find_largest(|lane| lane.store.count_entries().0),
-            certified_digest_count: find_largest(|lane| lane.store.count_entries().1),
+            recent_batch_count: find_largest(|lane| lane.store().count_entries().0),
+            certified_digest_count: find_largest(|lane| lane.store().count_entries().1),
             lane_certificate_count: find_largest(|lane| lane.count_entries().0),
             acked_link_count: find_largest(|lane| lane.count_entries().1),
         }
     }
 
     pub fn inspect_state(&self) -> Inspection {
-        let (master, stores) = (self.master(), self.lanes.iter().map(|lane| &lane.store));
+        let (master, stores) = (self.master(), self.lanes.iter().map(|lane| lane.store()));
         Inspection {
             role: self.env.role,
             has_quorum: self.env.has_quorum,
@@ -78,7 +78,7 @@ impl Replica {
             lock: master.lock().map(|lock| lock.proposal.clone()),
             committed_height: self.delivery.committed_height(),
             logged_height: self.delivery.height(),
-            certified_heights: self.get_certified_heights(),
+            certified_heights: self.lanes.get_certified_heights(),
             logged_lane_heights: stores.clone().map(|it| it.delivered().height).collect(),
             pending_lane_bytes: stores.map(|it| it.pending_bytes()).collect(),
             proposal_counts: self

@@ -3,6 +3,9 @@
 use dimora_types::{NodeId, PeerMessage, Phase};
 
 use super::Replica;
+use crate::environment::MessageResult;
+use crate::notice::Notice;
+use dimora_types::CutCertificate;
 
 impl Replica {
     pub(super) fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -10,7 +13,10 @@ impl Replica {
             return;
         }
         let result = match message {
-            PeerMessage::Batch(batch) => self.handle_batch(from, batch),
+            PeerMessage::Batch(batch) => self
+                .lanes
+                .handle_batch(&self.env, from, batch, self.block_sync.is_far_behind)
+                .map(|notices| self.dispatch(notices)),
             PeerMessage::Statement(statement) => self.handle_statement(from, statement),
             PeerMessage::Proposal(proposal) => self.handle_proposal(proposal),
             PeerMessage::Reply(reply) => self.handle_reply(from, reply),
@@ -54,5 +60,13 @@ impl Replica {
             self.peers
                 .report_invalid_message(from, cause, &mut self.outbox);
         }
+    }
+
+    pub(super) fn handle_cut_certificate(&mut self, certificate: &CutCertificate) -> MessageResult {
+        let result = self
+            .lanes
+            .adopt_certificate(&self.env, certificate, &self.peers);
+        self.dispatch(Notice::LanesCertified.into());
+        result
     }
 }

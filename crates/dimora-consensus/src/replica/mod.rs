@@ -7,12 +7,10 @@
 mod admission;
 mod admission_window;
 mod agreement;
-mod batches;
 mod block_sync;
 mod congestion;
 mod consistency;
 mod diagnosis;
-mod epochs;
 mod execution;
 mod floors;
 mod forwarding;
@@ -21,6 +19,7 @@ mod inspection;
 mod key_lease;
 mod log_check;
 mod messages;
+mod notices;
 mod probe;
 mod progress;
 mod proposal_search;
@@ -32,7 +31,6 @@ mod serve;
 mod statements;
 mod time;
 mod tip_search;
-mod verification;
 mod view_change;
 mod view_change_relay;
 
@@ -54,11 +52,9 @@ use crate::api::{Admission, Core, CutPolicy, Effect, HaltReason, Input, Now};
 use crate::config::Config;
 use crate::delivery::Delivery;
 use crate::environment::Environment;
-use crate::execution_share::ExecutionShare;
 use crate::group_commit::GroupCommitter;
 use crate::instance::Instance;
-use crate::lane::Lane;
-use crate::lane_rate::LaneRate;
+use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
@@ -80,7 +76,7 @@ pub struct Replica {
     pub(crate) env: Environment,
     timers: TimerTable,
     pub(crate) peers: Peers,
-    pub(crate) lanes: Vec<Lane>,
+    pub(crate) lanes: Lanes,
     pub(crate) instances: Vec<Instance>,
     pub(crate) watchdog: Watchdog,
     pub(crate) replacement: Replacement,
@@ -94,10 +90,6 @@ pub struct Replica {
     admission_window: admission_window::AdmissionWindow,
     congestion: congestion::CongestionMeter,
     resends: resends::Resends,
-    verification: verification::VerificationDuty,
-    execution_share: ExecutionShare,
-    lane_rate: LaneRate,
-    fork_detector: epochs::ForkDetector,
     proposer: agreement::Proposer,
     view_changes: view_change::ViewChangeState,
     pub(crate) committer: GroupCommitter,
@@ -122,13 +114,6 @@ impl Replica {
         self.env.may_sign_view_changes() || self.recovery.is_awaiting_checkpoint
     }
 
-    fn get_certified_heights(&self) -> Vec<Height> {
-        self.lanes
-            .iter()
-            .map(|lane| lane.certified().height)
-            .collect()
-    }
-
     fn restart_timer(&mut self, timer: Timer) {
         self.timers
             .restart(timer, &self.env.config, self.env.uptime());
@@ -142,7 +127,9 @@ impl Replica {
 
     fn advance(&mut self) {
         self.needs_advance = false;
-        self.advance_lanes();
+        let master_lock = self.instances[0].lock().map(Arc::as_ref);
+        let notices = self.lanes.advance(&self.env, master_lock, &mut self.outbox);
+        self.dispatch(notices);
         self.advance_views();
         self.advance_instances();
         self.deliver_blocks();
@@ -151,7 +138,7 @@ impl Replica {
     fn update_congestion(&mut self) {
         let sync_duration = self.committer.get_sync_duration(self.env.uptime());
         self.peers.sample_delays(&self.env, sync_duration);
-        let delivered_height = self.lanes[self.env.node.index()].store.delivered().height;
+        let delivered_height = self.lanes[self.env.node.index()].store().delivered().height;
         let time = self
             .peers
             .estimate_certification_time(&self.env, delivered_height);
@@ -163,9 +150,14 @@ impl Replica {
         self.advance_recovery();
         self.update_role();
         self.update_congestion();
-        self.advance_epochs();
+        let notices = self
+            .lanes
+            .advance_epochs(&self.env, &self.peers, &mut self.outbox);
+        self.dispatch(notices);
         self.announce_progress();
-        self.assign_verification();
+        let master_primary = self.master().primary();
+        self.lanes
+            .assign_verification(&self.env, master_primary, &self.peers);
         self.pace_acks();
         self.release_held_resends();
         self.sync_blocks();
@@ -200,7 +192,14 @@ impl Core for Replica {
             Input::Message { from, message } => self.handle_message(from, message),
             Input::Link { peer, is_connected } => self.handle_link(peer, is_connected),
             Input::Durable => self.handle_durable(),
-            Input::BatchVerified { batch, is_valid } => self.handle_verified(&batch, is_valid),
+            Input::BatchVerified { batch, is_valid } => {
+                self.lanes.handle_verified(&batch, is_valid);
+                if !is_valid {
+                    let cause = "batch with an invalid bank signature";
+                    self.peers
+                        .report_invalid_message(batch.lane(), cause, &mut self.outbox);
+                }
+            }
             Input::Executed(header) => self.handle_executed(header),
             Input::BlockMismatch(height) => self.outbox.halt(HaltReason::Forked { height }),
             Input::Resign => self.resign(),

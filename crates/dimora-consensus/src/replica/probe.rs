@@ -8,7 +8,7 @@ use dimora_types::{NodeId, PeerMessage, Phase, ProbeResponse, SignedStatement};
 
 use super::Replica;
 use crate::environment::MessageResult;
-use crate::lane::build_cut_certificate;
+use crate::lanes::build_cut_certificate;
 
 impl Replica {
     pub(super) fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {

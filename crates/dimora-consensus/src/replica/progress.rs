@@ -106,7 +106,7 @@ impl Replica {
             clock: self.env.now.wall,
             role: self.env.role,
             heartbeat_lanes: self.list_heartbeat_lanes(),
-            certified_heights: self.get_certified_heights(),
+            certified_heights: self.lanes.get_certified_heights(),
             instances: self.instances.iter().map(Instance::get_progress).collect(),
             block_height: self.committer.durable_height(),
             first_block_height: self.announcements.first_block_height,
@@ -146,13 +146,13 @@ impl Replica {
             primary: instance.primary(),
             committed_height: instance.committed_height(),
         });
-        let mut nodes: Vec<_> = (self.peers.iter().zip(&self.lanes))
+        let mut nodes: Vec<_> = (self.peers.iter().zip(self.lanes.iter()))
             .map(|((_, peer), lane)| NodeStatus {
                 role: peer.get_progress(now.uptime).map(|progress| progress.role),
                 block_height: peer
                     .last_progress()
                     .map_or(0, |progress| progress.block_height),
-                lane_bytes: lane.store.pending_bytes() as u64,
+                lane_bytes: lane.store().pending_bytes() as u64,
                 invalid_message_count: peer.invalid_message_count(),
                 service: None,
             })
@@ -171,7 +171,7 @@ impl Replica {
             ledger_time: self.announcements.ledger_time,
             voting_node_count: self.peers.count_voting_nodes(&self.env, now.uptime) as u32,
             quorum: self.env.committee.quorum() as u32,
-            recovering_lanes: self.list_recovering_lanes(),
+            recovering_lanes: self.lanes.list_recovering(&self.env),
             certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),
             certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),
             instances: instances.collect(),

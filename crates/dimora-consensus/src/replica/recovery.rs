@@ -156,7 +156,7 @@ impl Replica {
             find_nth_highest(ack_heights, self.env.committee.weak_quorum()).unwrap_or(0);
         // Below its floor the lane is known to lack batches, which says nothing about the votes.
         recovery.has_lost_data |= acked_height > recovery.stored_lane_height
-            && acked_height >= self.lanes[self.env.node.index()].ack_floor;
+            && acked_height >= self.lanes[self.env.node.index()].ack_floor();
         if recovery.has_lost_data {
             let is_damaged = recovery.is_damaged;
             self.outbox.report(Event::DiskOutdated {

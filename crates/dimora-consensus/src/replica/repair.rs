@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId, PeerMessage, Tip,
+    Committee, Fetch, Height, InstanceId, InstanceProgress, InstanceView, NodeId, PeerMessage,
+    SignedBatch, Tip,
 };
 
 use super::Replica;
 use super::tip_search::TipFetch;
 use crate::api::Recipient;
 use crate::budget::Budget;
-use crate::lane::StoredBatch;
+use crate::lanes::compute_batch_size;
 use crate::peers::Peer;
 use crate::repair_timer::{RETRY_INTERVAL, RepairTimer, update_reservations};
 
@@ -114,11 +115,11 @@ impl Replica {
     }
 
     /// Charges a batch that this node has not stored, unless it is a duplicate or came from its owner.
-    pub(super) fn charge_discarded_batch(&mut self, from: NodeId, discarded: &StoredBatch) {
-        let (lane, tip) = (discarded.batch.lane(), discarded.batch.tip());
-        let store = &self.lanes[lane.index()].store;
+    pub(super) fn charge_discarded_batch(&mut self, from: NodeId, batch: &SignedBatch) {
+        let (lane, tip) = (batch.lane(), batch.tip());
+        let store = self.lanes[lane.index()].store();
         if from != lane && tip.height > store.delivered().height && store.find(tip).is_none() {
-            let cost_s = discarded.size_bytes() as f64 / DISCARDED_BYTES_PER_S;
+            let cost_s = compute_batch_size(batch) as f64 / DISCARDED_BYTES_PER_S;
             let budget = self.repair.discard_budgets.entry((lane, from)).or_default();
             budget.charge_cost(Duration::from_secs_f64(cost_s), self.env.uptime());
         }
@@ -160,7 +161,7 @@ impl Replica {
                 *is_speculative = missing.is_none();
                 timer.limit_target(tip.height);
                 // An answer descends from `tip` and may end early, so the next one must start lower.
-                let tip = self.lanes[lane.index()].store.find_chain_end(tip);
+                let tip = self.lanes[lane.index()].store().find_chain_end(tip);
                 self.repair.lane_order.sort_by_key(|other| *other == lane);
                 let id = (self.peers[peer].flow_control).open_chain_fetch(self.env.uptime());
                 self.send_fetch(
@@ -203,7 +204,7 @@ impl Replica {
     }
 
     fn fetch_lane_certificates(&mut self) {
-        let heights = self.get_certified_heights();
+        let heights = self.lanes.get_certified_heights();
         let mut sources = BTreeSet::new();
         for (index, timer) in self.repair.certificates.iter_mut().enumerate() {
             let get_claim = |peer: &Peer| Some(peer.last_progress()?.certified_heights[index]);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use dimora_types::{Block, Digest, Height, NodeId, SignedBatch, SignedRequest};
 
-use crate::lane::Lane;
+use crate::lanes::Lane;
 
 /// The most that a censoring entry node can add by sending a batch that is never certified.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
@@ -156,8 +156,8 @@ impl Resends {
         let mut height =
             (self.indexed_heights[owner.index()].released).max(lane.committed_height());
         let mut awaited = Vec::new();
-        while let Some(tip) = lane.store.get_certified_tip(height + 1)
-            && let Some(batch) = lane.store.find(tip)
+        while let Some(tip) = lane.store().get_certified_tip(height + 1)
+            && let Some(batch) = lane.store().find(tip)
         {
             let requests = batch.requests().iter();
             awaited.extend(requests.filter(|it| self.forget_request(it)).cloned());
@@ -184,15 +184,15 @@ impl Resends {
             }
         }
         for (lane, heights) in lanes.iter().zip(&mut self.indexed_heights) {
-            heights.certified = heights.certified.max(lane.store.delivered().height);
-            while let Some(tip) = lane.store.get_certified_tip(heights.certified + 1)
-                && let Some(batch) = lane.store.find(tip)
+            heights.certified = heights.certified.max(lane.store().delivered().height);
+            while let Some(tip) = lane.store().get_certified_tip(heights.certified + 1)
+                && let Some(batch) = lane.store().find(tip)
             {
                 index_batch(batch, Stage::Certified);
                 heights.certified = tip.height;
             }
             heights.stored = heights.stored.max(heights.certified);
-            while let Some(batch) = lane.store.get(heights.stored + 1) {
+            while let Some(batch) = lane.store().get(heights.stored + 1) {
                 index_batch(batch, Stage::Stored);
                 heights.stored += 1;
             }

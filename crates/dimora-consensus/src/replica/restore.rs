@@ -7,17 +7,15 @@ use dimora_watchdog::Watchdog;
 
 use super::{
     Replica, ReplicaOptions, admission, agreement, block_sync, forwarding, group_commit, progress,
-    recovery, repair, resends, verification, view_change,
+    recovery, repair, resends, view_change,
 };
 use crate::api::Now;
 use crate::delivery::Delivery;
 use crate::environment::Environment;
-use crate::execution_share::ExecutionShare;
 use crate::group_commit::GroupCommitter;
 use crate::instance::Instance;
 use crate::journal::JournalRecord;
-use crate::lane::{Lane, StoredBatch, Verification};
-use crate::lane_rate::LaneRate;
+use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
@@ -64,19 +62,23 @@ impl Replica {
             None => (Tip::GENESIS, Cut::genesis(node_count)),
         };
 
-        let lanes = committee.nodes().zip(&cut.0).map(|(id, delivered)| {
-            let [own_ack, shown_ack] =
-                [own, shown].map(|it| it.map(|it| it.acks[id.index()]).unwrap_or_default());
-            let mut lane = Lane::new(id, node_count, *delivered, own_ack, &config);
-            lane.withhold_ack(shown_ack);
-            lane
-        });
+        let env = Environment {
+            config: config.clone(),
+            committee: committee.clone(),
+            node,
+            key,
+            now,
+            role: Role::Starting,
+            has_quorum: false,
+            are_heartbeats_requested: false,
+        };
+        let lanes = Lanes::new(&env, &cut, own, shown);
         let instances = committee.instances().map(|id| {
             let votes = own.map(|statement| statement.votes[id.index()]);
             Instance::new(id, committee.clone(), votes.unwrap_or_default(), &config)
         });
         let mut replica = Self {
-            lanes: lanes.collect(),
+            lanes,
             instances: instances.collect(),
             watchdog: Watchdog::new(
                 config.watchdog.clone(),
@@ -94,10 +96,6 @@ impl Replica {
             admission_window: Default::default(),
             congestion: Default::default(),
             resends: resends::Resends::new(node_count),
-            verification: verification::VerificationDuty::new(node_count),
-            execution_share: ExecutionShare::new(config.lane_budget_bytes),
-            lane_rate: LaneRate::new(config.lane_budget_bytes),
-            fork_detector: Default::default(),
             proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
             view_changes: view_change::ViewChangeState::new(committee.instance_count()),
             commits,
@@ -110,16 +108,7 @@ impl Replica {
             diagnosis: Default::default(),
             timers: TimerTable::new(&config),
             needs_advance: true,
-            env: Environment {
-                config,
-                committee,
-                node,
-                key,
-                now,
-                role: Role::Starting,
-                has_quorum: false,
-                are_heartbeats_requested: false,
-            },
+            env,
             peers,
         };
         let own_lane = &replica.lanes[node.index()];
@@ -129,12 +118,15 @@ impl Replica {
             if batch.lane() == node {
                 logged_height = logged_height.max(batch.height());
             }
-            replica.store_batch(StoredBatch::new(batch, true, Verification::NotStarted));
+            let notices = replica.lanes.restore_batch(&replica.env, batch);
+            replica.dispatch(notices);
         }
         replica.recovery.stored_lane_height = logged_height.max(acked.height);
         replica.restore_records(records);
         if recovered.is_log_damaged || (acked.height > logged_height && !acked.is_epoch_origin()) {
-            replica.end_own_epoch(logged_height.max(acked.height));
+            replica
+                .lanes
+                .end_own_epoch(&replica.env, logged_height.max(acked.height));
         }
         // The driver may pass in blocks before its first poll. They must not share a group commit
         // with `UnconfirmedStart`, since a crash can leave a group commit in the log only.

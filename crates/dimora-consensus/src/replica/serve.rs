@@ -8,7 +8,7 @@ use super::Replica;
 use crate::api::{Effect, Recipient};
 use crate::environment::MessageResult;
 use crate::instance::Instance;
-use crate::lane::{build_cut_certificate, build_tip_certificates};
+use crate::lanes::{build_cut_certificate, build_tip_certificates};
 
 /// The most chain elements in one answer.
 const MAX_ELEMENT_COUNT: usize = 512;
@@ -41,11 +41,11 @@ impl Replica {
                 above_height,
                 ..
             } => {
-                let store = &self
+                let store = self
                     .lanes
                     .get(lane.index())
                     .ok_or("fetch for an unknown lane")?
-                    .store;
+                    .store();
                 std::iter::successors(store.find(tip), |batch| store.find(batch.parent()))
                     .take_while(|batch| batch.height() > above_height)
                     .take(MAX_ELEMENT_COUNT)

@@ -16,7 +16,7 @@ use super::Replica;
 use crate::api::{Event, Recipient};
 use crate::environment::MessageResult;
 use crate::instance::Instance;
-use crate::lane::build_cut_certificate;
+use crate::lanes::build_cut_certificate;
 use crate::tally::find_nth_highest;
 
 /// The interval at which a view change is repeated until the new-view message arrives.
@@ -253,7 +253,7 @@ impl Replica {
 
     fn record_view_change(&mut self, view_change: Arc<Signed<ViewChange>>) {
         let id = view_change.instance;
-        let heights = self.get_certified_heights();
+        let heights = self.lanes.get_certified_heights();
         self.instances[id.index()].record_view_change(view_change, &heights);
     }
 
@@ -299,7 +299,7 @@ impl Replica {
         if self.env.may_sign_view_changes()
             && instance.is_memory_complete()
             && instance.votes().prepare == Tip::GENESIS
-            && let Some(new_view) = instance.build_new_view(&self.get_certified_heights())
+            && let Some(new_view) = instance.build_new_view(&self.lanes.get_certified_heights())
         {
             let new_view = self.env.sign(new_view);
             self.outbox

@@ -28,7 +28,7 @@ impl Replica {
         if !master.is_awaiting_new_view() || primary == self.env.node || !is_due {
             return;
         }
-        let Some(quorum) = master.build_new_view(&self.get_certified_heights()) else {
+        let Some(quorum) = master.build_new_view(&self.lanes.get_certified_heights()) else {
             return;
         };
         // A successor that is still in an earlier view could not tell which view changes to keep.

@@ -9,7 +9,7 @@ use dimora_types::{Height, SignedBatch};
 
 use super::Lane;
 use super::store::compute_batch_size;
-use crate::lane_rate::RateAccount;
+use crate::lanes::lane_rate::RateAccount;
 
 /// A certified batch counts as held by the master between one and two of these later.
 const HOLD_INTERVAL: Duration = Duration::from_millis(500);

@@ -28,12 +28,12 @@ use pacing::Pacing;
 use proof::Proof;
 pub use proof::{adopt_cut_certificate, build_cut_certificate, build_tip_certificates};
 use restored_ack::RestoredAck;
-pub use store::{BatchStore, StoredBatch, Verification};
+pub use store::{BatchStore, StoredBatch, Verification, compute_batch_size};
 
 #[derive(Debug)]
 pub struct Lane {
     id: NodeId,
-    pub store: BatchStore,
+    pub(super) store: BatchStore,
     /// Rooted at the highest tip known to be certified.
     chain: Chain,
     /// The log can hold more acked batches above its last block. A certificate names every link up to
@@ -51,25 +51,17 @@ pub struct Lane {
     /// Set from a start until the log is known to hold the acked batches.
     restored_ack: Option<RestoredAck>,
     /// After a loss of data, a height that no forgotten ack or batch of this node exceeds.
-    pub ack_floor: Height,
+    pub(super) ack_floor: Height,
     /// The lane's height in the highest cut that the master is known to have committed.
     committed_height: Height,
     /// The lane's height in the next block, whose batches are exempt from the byte budget.
     next_block_height: Height,
-    pub pacing: Pacing,
+    pub(super) pacing: Pacing,
     /// The size of the batches whose signatures the driver has yet to answer for.
     verifying_bytes: usize,
 }
 
 impl Lane {
-    /// Returns the numbers of certificates, and of links in the acked chain.
-    pub fn count_entries(&self) -> (usize, usize) {
-        (
-            self.proofs.len(),
-            (self.chain.tip().height - self.chain.root().height) as usize,
-        )
-    }
-
     pub fn new(
         id: NodeId,
         node_count: usize,
@@ -94,6 +86,27 @@ impl Lane {
             pacing: Pacing::default(),
             verifying_bytes: 0,
         }
+    }
+
+    pub fn store(&self) -> &BatchStore {
+        &self.store
+    }
+
+    pub fn ack_floor(&self) -> Height {
+        self.ack_floor
+    }
+
+    /// Returns the size of the lane's delivered batches that await execution.
+    pub fn count_unexecuted_bytes(&self) -> usize {
+        self.pacing.count_unexecuted_bytes()
+    }
+
+    /// Returns the numbers of certificates, and of links in the acked chain.
+    pub fn count_entries(&self) -> (usize, usize) {
+        (
+            self.proofs.len(),
+            (self.chain.tip().height - self.chain.root().height) as usize,
+        )
     }
 
     pub fn certified(&self) -> Tip {

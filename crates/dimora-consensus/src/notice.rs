@@ -1,0 +1,54 @@
+//! What one component has to tell the others.
+//!
+//! A component calls only those below it (see `lib.rs`). Whatever concerns another one it returns as a
+//! [`Notice`], and `replica/notices.rs` routes it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use dimora_types::{NodeId, SignedBatch};
+
+#[derive(Debug)]
+pub enum Notice {
+    BatchStored(Arc<SignedBatch>),
+    /// The lane had no use or no room for a batch.
+    BatchDiscarded {
+        from: NodeId,
+        batch: Arc<SignedBatch>,
+    },
+    /// A batch that came from its owner has extended that node's lane.
+    LaneStreaming(NodeId),
+    /// The certified height of some lane may have risen.
+    LanesCertified,
+    /// The uncommitted batches of this owner's lane may never be ordered.
+    EpochEnding(NodeId),
+}
+
+/// Notices in the order in which they arose.
+#[derive(Debug, Default)]
+#[must_use = "the replica must dispatch notices"]
+pub struct Notices(VecDeque<Notice>);
+
+impl Notices {
+    pub fn none() -> Self {
+        Self::default()
+    }
+
+    pub fn push(&mut self, notice: Notice) {
+        self.0.push_back(notice);
+    }
+
+    pub fn append(&mut self, mut later: Self) {
+        self.0.append(&mut later.0);
+    }
+
+    pub fn pop(&mut self) -> Option<Notice> {
+        self.0.pop_front()
+    }
+}
+
+impl From<Notice> for Notices {
+    fn from(notice: Notice) -> Self {
+        Self([notice].into())
+    }
+}

@@ -1,0 +1,55 @@
+//! Routes each notice to the components that it concerns.
+
+use super::Replica;
+use super::repair::STREAM_TIMEOUT;
+use crate::notice::{Notice, Notices};
+
+impl Replica {
+    /// Handles `notices`, and those that they cause, in order.
+    pub(crate) fn dispatch(&mut self, mut notices: Notices) {
+        while let Some(notice) = notices.pop() {
+            notices.append(self.handle_notice(notice));
+        }
+    }
+
+    fn handle_notice(&mut self, notice: Notice) -> Notices {
+        match notice {
+            Notice::BatchStored(batch) => {
+                let transfer_count = batch.transfer_count() as u64;
+                let submitters =
+                    (batch.requests().iter()).filter_map(|it| it.submitter().as_bank());
+                let payees = batch.requests().iter().flat_map(|it| it.banks());
+                self.watchdog.record_batch(
+                    batch.lane(),
+                    batch.height(),
+                    transfer_count,
+                    submitters,
+                    payees,
+                );
+            }
+            Notice::BatchDiscarded { from, batch } => self.charge_discarded_batch(from, &batch),
+            Notice::LaneStreaming(owner) => {
+                self.repair.streaming_until[owner.index()] = self.env.uptime() + STREAM_TIMEOUT;
+            }
+            Notice::LanesCertified => {
+                let own_height = self.lanes.own(&self.env).certified().height;
+                self.admission_window.count_certified_bytes(&self.lanes);
+                self.admission_window
+                    .record_certified(own_height, self.env.uptime());
+                self.congestion
+                    .record_certified(own_height, self.env.uptime());
+                self.watchdog
+                    .record_certified(&self.lanes.get_certified_heights(), self.env.uptime());
+            }
+            Notice::EpochEnding(owner) => {
+                for request in self
+                    .resends
+                    .release_uncommitted_requests(owner, &self.lanes[owner.index()])
+                {
+                    self.queue_request(request);
+                }
+            }
+        }
+        Notices::none()
+    }
+}
