@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use dimora_types::{BatchFilter, Block, Height, NodeId, RuleVersion, SignedProposal, Tip};
 
+use crate::agreement::ProposalStore;
 use crate::api::HaltReason;
 use crate::committed::{CommitProof, CommittedProposals};
 use crate::config::Config;
 use crate::environment::Environment;
-use crate::instance::ProposalStore;
 use crate::lanes::{Availability, Lane, Lanes};
 use crate::outbox::Outbox;
 

@@ -4,6 +4,7 @@
 //! [`Replica`] composes the parts. `lane` and `instance` hold the state of one hash chain each,
 //! and the modules under `replica` connect them to messages, timers and the disk.
 
+mod agreement;
 mod api;
 mod budget;
 mod chain;
@@ -13,7 +14,6 @@ mod delivery;
 mod environment;
 mod flow_control;
 mod group_commit;
-mod instance;
 mod journal;
 mod lanes;
 mod notice;

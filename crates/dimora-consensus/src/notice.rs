@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dimora_types::{NodeId, SignedBatch};
+use dimora_types::{
+    InstanceId, InstanceView, NodeId, Proof, ProposalCertificate, SignedBatch, SignedProposal,
+};
 
 #[derive(Debug)]
 pub enum Notice {
@@ -22,6 +24,17 @@ pub enum Notice {
     LanesCertified,
     /// The uncommitted batches of this owner's lane may never be ordered.
     EpochEnding(NodeId),
+    /// This node can vote for this master proposal and for its ancestors (W1).
+    ProposalCounted(Arc<SignedProposal>),
+    /// The master has a new highest commit certificate.
+    MasterCertified(Arc<ProposalCertificate>),
+    BackupCommitted(Arc<SignedProposal>),
+    ViewEntered {
+        instance: InstanceId,
+        previous_view: InstanceView,
+    },
+    /// Two messages of the master's primary contradict each other. Their signatures may be unchecked.
+    MisbehaviorFound(Proof),
 }
 
 /// Notices in the order in which they arose.

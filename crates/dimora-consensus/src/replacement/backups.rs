@@ -26,7 +26,7 @@ impl Replica {
         let sample = master_cut.map(|cut| (cut.heights(), uptime));
         let allowance = self.watchdog.get_excess_latency() * COMMIT_ROUND_COUNT;
         for id in self.env.committee.instances().skip(1) {
-            let backup = &self.instances[id.index()];
+            let backup = &self.agreement.instances()[id.index()];
             let is_behind = |(heights, _): &(Vec<_>, _)| {
                 is_judging
                     && backup
@@ -49,7 +49,8 @@ impl Replica {
                 .as_ref()
                 .is_some_and(|(_, since)| uptime >= *since + limit + allowance)
             {
-                self.vote_for_view(id, backup.view().next_rotation());
+                self.agreement
+                    .vote_for_view(id, backup.view().next_rotation(), &mut self.outbox);
             }
         }
     }

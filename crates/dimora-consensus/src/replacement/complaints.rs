@@ -17,6 +17,7 @@ use crate::api::{Event, Recipient};
 use crate::environment::MessageResult;
 use crate::replica::Replica;
 use crate::tally::find_nth_highest;
+use dimora_types::View;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const LIFETIME: Duration = Duration::from_secs(1);
@@ -106,12 +107,15 @@ impl Replica {
     }
 
     pub(super) fn list_live_complaints(&self) -> Vec<Arc<Signed<Complaint>>> {
-        self.list_complaints_at(self.env.uptime())
+        self.list_complaints_at(self.master().view().master, self.env.uptime())
     }
 
     /// Returns the newest complaint of each node that was complaining about this view at `uptime`.
-    fn list_complaints_at(&self, uptime: Duration) -> Vec<Arc<Signed<Complaint>>> {
-        let view = self.master().view().master;
+    pub(super) fn list_complaints_at(
+        &self,
+        view: View,
+        uptime: Duration,
+    ) -> Vec<Arc<Signed<Complaint>>> {
         (self.replacement.complaints.iter().flatten())
             .filter(|period| period.complaint.view == view && period.uptimes.contains(&uptime))
             .map(|period| period.complaint.clone())
@@ -122,7 +126,12 @@ impl Replica {
         let earliest = self.env.uptime().saturating_sub(MAX_ROUND_TRIP);
         // Periods that share an instant share the last of their starts.
         (self.replacement.complaints.iter().flatten())
-            .map(|period| self.list_complaints_at(period.uptimes.start.max(earliest)))
+            .map(|period| {
+                self.list_complaints_at(
+                    self.master().view().master,
+                    period.uptimes.start.max(earliest),
+                )
+            })
             .filter(|complaints| complaints.len() >= self.env.committee.quorum())
             .max_by_key(Vec::len)
     }

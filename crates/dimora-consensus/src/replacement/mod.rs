@@ -16,7 +16,7 @@ use dimora_watchdog::limits::{DEADLINE, PROPOSAL_ROUND_COUNT};
 
 use self::complaints::{ComplaintPeriod, MAX_ROUND_TRIP};
 use self::proofs::ComplaintVote;
-use crate::instance::Instance;
+use crate::agreement::Instance;
 use crate::journal::JournalRecord;
 use crate::replica::Replica;
 
@@ -113,7 +113,7 @@ impl Replica {
             is_quorum_responsive: self.env.has_quorum,
             is_master_stalled: self.replacement.is_master_stalled,
             is_awaiting_slow_disks: self.is_awaiting_slow_disks(),
-            is_awaiting_view_changes: self.is_awaiting_view_changes(),
+            is_awaiting_view_changes: self.agreement.is_awaiting_view_changes(),
             quorum_latency: self.peers.measure_quorum_latency(
                 &self.env,
                 self.committer.get_sync_duration(self.env.uptime()),
@@ -139,7 +139,11 @@ impl Replica {
     /// A backup can be a vote ahead of a correct master when the disks turn slow, and that vote then takes
     /// seconds. The primary has done its part if this node has accepted all that the backups have committed.
     fn is_awaiting_slow_disks(&self) -> bool {
-        let mut commits = self.instances[1..].iter().filter_map(Instance::committed);
+        let mut commits = self
+            .agreement
+            .backups()
+            .iter()
+            .filter_map(Instance::committed);
         self.replacement.has_slow_disks
             && (self.master().get_accepted()).is_some_and(|accepted| {
                 accepted.view == self.master().view()
@@ -162,8 +166,9 @@ impl Replica {
             let heights = cut.0.iter().map(|tip| tip.height);
             self.watchdog.measure_age_above(heights, self.env.uptime()) < DEADLINE
         };
-        (self.is_awaiting_view_changes() || is_all_prepared(self.master().find_cut_awaiting(node)?))
-            .then_some(latency?.min(MAX_ROUND_TRIP))
+        (self.agreement.is_awaiting_view_changes()
+            || is_all_prepared(self.master().find_cut_awaiting(node)?))
+        .then_some(latency?.min(MAX_ROUND_TRIP))
     }
 
     pub(crate) fn build_cooldown_record(&self) -> JournalRecord {
@@ -185,7 +190,7 @@ impl Replica {
         let master = self.master();
         let state = &self.replacement;
         let is_ahead_of_master = || {
-            let locked = &self.instances[id.index()].lock()?.proposal.cut;
+            let locked = &self.agreement.instances()[id.index()].lock()?.proposal.cut;
             let proposed = match state.has_slow_disks {
                 true => locked,
                 false => &master.get_accepted()?.cut,
@@ -203,7 +208,9 @@ impl Replica {
     /// A vote for a proposal that the other nodes find stale suspends no backup vote, or the primary
     /// could stop the backups through one node.
     fn update_master_stall(&mut self) {
-        let is_acceptable = !self.holds_expiring_proposal();
+        let is_acceptable = !self
+            .agreement
+            .holds_expiring_proposal(&self.env, &self.peers);
         let unproposed_age = self.watchdog.measure_unproposed_age(self.env.uptime());
         let lowest = (self.replacement.disk_latency)
             .saturating_sub(self.env.config.tick_interval * DISK_LATENCY_FALL_FACTOR);

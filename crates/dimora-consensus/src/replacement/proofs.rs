@@ -14,6 +14,7 @@ use crate::api::{Event, Recipient};
 use crate::environment::MessageResult;
 use crate::journal::JournalRecord;
 use crate::replica::Replica;
+use dimora_types::View;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -93,8 +94,12 @@ impl Replica {
     }
 
     fn get_current_proof(&self) -> Option<&Arc<Evidence>> {
+        self.get_proof(self.master().view().master)
+    }
+
+    fn get_proof(&self, view: View) -> Option<&Arc<Evidence>> {
         let (evidence, _) = self.replacement.proof.as_ref()?;
-        (evidence.view == self.master().view().master).then_some(evidence)
+        (evidence.view == view).then_some(evidence)
     }
 
     pub(crate) fn build_proof_record(&self) -> Vec<JournalRecord> {
@@ -142,7 +147,11 @@ impl Replica {
         let Ok(verdict) = verify_evidence(&evidence, &self.env.committee) else {
             return;
         };
-        if self.vote_for_view(InstanceId::MASTER, evidence.view.next().into()) {
+        if self.agreement.vote_for_view(
+            InstanceId::MASTER,
+            evidence.view.next().into(),
+            &mut self.outbox,
+        ) {
             self.outbox.report(Event::ReplacementVoted {
                 view: evidence.view,
                 rule: Some(verdict.rule),
@@ -154,13 +163,12 @@ impl Replica {
 
     /// Endorses only now, because a vote alone ends no view. A node that has only followed other
     /// votes has seen no cause, and submits just its own finding.
-    pub(crate) fn submit_evidence_on_leaving(&mut self) {
-        let view = self.master().view().master;
+    pub(crate) fn submit_evidence_on_leaving(&mut self, view: View) {
         let vote = self.replacement.complaint_vote.take().map(|it| it.evidence);
         let accepted = (vote.as_ref().filter(|evidence| evidence.view == view))
-            .or(self.get_current_proof())
+            .or(self.get_proof(view))
             .map(|evidence| evidence.proof.clone());
-        let complaints = self.list_live_complaints();
+        let complaints = self.list_complaints_at(view, self.env.uptime());
         let own_complaint = complaints.iter().find(|it| it.signer() == self.env.node);
         if accepted.is_none() && own_complaint.is_none() {
             return;

@@ -40,7 +40,7 @@ impl Replica {
         let uptime = self.env.uptime();
         let is_unproven = self.master().primary() == self.env.node
             && self.env.has_quorum
-            && (self.lacks_certificate() || self.holds_retiring_proposal());
+            && (self.lacks_certificate() || self.agreement.holds_retiring_proposal(&self.env));
         let since = &mut self.replacement.unproven_since;
         *since = since.or(Some(uptime)).filter(|_| is_unproven);
         if since.is_some_and(|since| uptime >= since + CERTIFICATE_TIMEOUT) {
@@ -57,5 +57,19 @@ impl Replica {
         let mut tips =
             master.list_unproven_tips(progress.prepared_height, Height::MAX, &self.lanes);
         pairs.any(|(lane, height)| lane.certified().height < height) || tips.next().is_some()
+    }
+
+    pub(crate) fn resign_if_proposal_is_stale(&mut self) {
+        if self.master().primary() == self.env.node
+            && self.env.is_voting()
+            && self.env.has_quorum
+            && let Some(reason) = self.agreement.find_stale_proposal(
+                &self.env,
+                self.watchdog.get_excess_latency(),
+                &self.peers,
+            )
+        {
+            self.resign_with_reason(reason);
+        }
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    BlockCertificate, BlockHeader, Committee, Height, InstanceId, NodeId, PeerMessage, Phase,
-    ProposalCertificate, Reply, SignedProposal, admit_certificate, admit_proposal,
+    BlockCertificate, BlockHeader, Committee, Height, InstanceId, NodeId, PeerMessage, Reply,
+    SignedProposal, admit_certificate, admit_proposal,
 };
 
 use super::Replica;
@@ -19,7 +19,7 @@ const MIN_UNEXECUTED_BLOCK_LIMIT: Height = 64;
 
 impl Replica {
     pub(super) fn record_committed(&mut self, proposal: &Arc<SignedProposal>, proof: CommitProof) {
-        let store = &self.instances[InstanceId::MASTER.index()].proposals;
+        let store = self.agreement.master().proposals();
         if let Err(reason) =
             (self.delivery).record_committed(proposal, proof, store, &mut self.lanes)
         {
@@ -39,17 +39,9 @@ impl Replica {
     }
 
     pub(super) fn record_trusted_commit(&mut self) {
-        if let Some(certificate) = self.get_trusted_commit().cloned() {
+        if let Some(certificate) = self.agreement.get_trusted_commit(&self.env).cloned() {
             self.record_committed(&certificate.proposal, CommitProof::Votes);
         }
-    }
-
-    /// Returns the master's highest commit certificate, unless it needs a retiring or revoked key.
-    pub(super) fn get_trusted_commit(&self) -> Option<&Arc<ProposalCertificate>> {
-        self.master().committed().filter(|certificate| {
-            certificate.verify(Phase::Commit, &self.env.committee)
-                && !self.holds_retiring_key(certificate)
-        })
     }
 
     /// A proposal's voters are its only source until it is in their logs, however far behind those are.
@@ -57,8 +49,8 @@ impl Replica {
         let logged_height = self.committer.durable_height();
         let height =
             (self.delivery.committed_height()).saturating_sub(self.env.config.proposal_window);
-        let master = &mut self.instances[InstanceId::MASTER.index()];
-        master.prune_proposals(height.max(logged_height), logged_height);
+        self.agreement
+            .prune_master_proposals(height.max(logged_height), logged_height);
     }
 
     pub(super) fn handle_block(
@@ -66,7 +58,7 @@ impl Replica {
         proposal: &Arc<SignedProposal>,
         offered: Option<Arc<BlockCertificate>>,
     ) -> MessageResult {
-        self.instances[InstanceId::MASTER.index()].extend_ancestry(proposal);
+        self.agreement.extend_base_ancestry(proposal);
         if !self.delivery.is_missing(proposal.height()) {
             return Ok(());
         }
@@ -106,7 +98,7 @@ impl Replica {
     fn record_stored_ancestors(&mut self) {
         if let Some(tip) = self.delivery.find_missing_ancestor()
             && let Some(proof) = self.delivery.find_inherited_proof(tip)
-            && let Some(proposal) = self.master().proposals.find(tip).cloned()
+            && let Some(proposal) = self.master().proposals().find(tip).cloned()
         {
             self.record_committed(&proposal, proof);
         }

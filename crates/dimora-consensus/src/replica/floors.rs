@@ -8,7 +8,7 @@ use std::time::Duration;
 use dimora_types::{Height, NodeId, Rank, get_rank};
 
 use super::Replica;
-use crate::instance::Instance;
+use crate::agreement::Instance;
 use crate::journal::JournalRecord;
 use crate::tally::find_nth_highest;
 
@@ -32,17 +32,19 @@ impl Replica {
         };
         let is_first_update = !std::mem::replace(&mut self.recovery.has_floors, true);
         if is_first_update {
-            let lock = self.instances[0].lock();
+            let lock = self.agreement.instances()[0].lock();
             self.lanes
                 .derive_floors(&self.env, lock.map(|it| &it.proposal.cut));
         }
         // This node can have signed for a view only after 2f others had entered it, and every 2f+1 peers
         // include a correct one of those. Further answers lower a bound that a false one has raised.
-        for instance in &mut self.instances {
+        for id in self.env.committee.instances() {
+            let instance = &self.agreement.instances()[id.index()];
             let views = (statements.iter()).map(|s| s.votes[instance.id().index()].view);
             let view = find_nth_highest(views, spare_count + 1).unwrap_or_default();
-            if is_first_update || instance.vote_floor.is_none_or(|floor| floor.0 != view) {
-                instance.vote_floor = Some((view, UNKNOWN_HEIGHT));
+            if is_first_update || instance.vote_floor().is_none_or(|floor| floor.0 != view) {
+                self.agreement
+                    .set_vote_floor(id, Some((view, UNKNOWN_HEIGHT)));
             }
         }
         if self.master().is_memory_complete() && self.check_lane_floors() {
@@ -70,10 +72,14 @@ impl Replica {
     /// Only a lock of the floor's own view bounds the votes of that view. Its base may be higher
     /// than any lock of an earlier view that the peers hold.
     pub(super) fn set_floor_heights(&mut self) {
-        for instance in &mut self.instances {
+        for id in self.env.committee.instances() {
+            let instance = &self.agreement.instances()[id.index()];
             let (view, height) = get_rank(instance.lock());
-            if instance.vote_floor == Some((view, UNKNOWN_HEIGHT)) {
-                instance.vote_floor = Some((view, height + 2 * self.env.config.proposal_window));
+            if instance.vote_floor() == Some((view, UNKNOWN_HEIGHT)) {
+                self.agreement.set_vote_floor(
+                    id,
+                    Some((view, height + 2 * self.env.config.proposal_window)),
+                );
             }
         }
     }
@@ -84,10 +90,10 @@ impl Replica {
         let is_floor_in_view = |instance: &Instance| {
             !instance.is_memory_complete()
                 && instance
-                    .vote_floor
+                    .vote_floor()
                     .is_some_and(|floor| floor.0 <= instance.view())
         };
-        if self.instances.iter().any(is_floor_in_view) {
+        if self.agreement.instances().iter().any(is_floor_in_view) {
             self.env.committee.nodes().collect()
         } else {
             self.lanes.list_recovering(&self.env)
@@ -101,17 +107,18 @@ impl Replica {
         JournalRecord::Floors {
             lanes: self.lanes.iter().map(|lane| lane.ack_floor()).collect(),
             instances: self
-                .instances
+                .agreement
+                .instances()
                 .iter()
-                .map(|instance| instance.vote_floor)
+                .map(|instance| instance.vote_floor())
                 .collect(),
         }
     }
 
     pub(super) fn set_floors(&mut self, ack_floors: Vec<Height>, vote_floors: Vec<Option<Rank>>) {
         self.lanes.restore_floors(&ack_floors);
-        for (instance, floor) in self.instances.iter_mut().zip(vote_floors) {
-            instance.vote_floor = floor;
+        for (id, floor) in self.env.committee.instances().zip(vote_floors) {
+            self.agreement.set_vote_floor(id, floor);
         }
     }
 }

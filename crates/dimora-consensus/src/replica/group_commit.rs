@@ -5,9 +5,10 @@ use std::time::Duration;
 use dimora_types::{PeerMessage, Statement};
 
 use super::Replica;
+use crate::agreement::Instance;
+use crate::agreement::ProposalPacing;
 use crate::api::Recipient;
 use crate::group_commit::PendingWork;
-use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lanes::Lane;
 use crate::timers::Timer;
@@ -29,13 +30,25 @@ impl Replica {
     }
 
     fn find_pending_work(&self) -> PendingWork {
-        let backups = self.instances[1..].iter();
+        let backups = self.agreement.backups().iter();
         PendingWork {
             may_sign_statements: self.may_sign_statements(),
             has_unchecked_statements: !self.unchecked_statements.is_empty(),
-            master_proposal_at: self.get_proposal_deadline(self.master()),
+            master_proposal_at: self.agreement.get_proposal_deadline(
+                &self.env,
+                self.master(),
+                self.get_proposal_pacing(),
+                &self.lanes,
+            ),
             paced_work_at: backups
-                .filter_map(|instance| self.get_proposal_deadline(instance))
+                .filter_map(|instance| {
+                    self.agreement.get_proposal_deadline(
+                        &self.env,
+                        instance,
+                        self.get_proposal_pacing(),
+                        &self.lanes,
+                    )
+                })
                 .chain(self.get_seal_deadline())
                 .min(),
             pacing_delay: self.peers.queues().get_pacing_delay(),
@@ -57,16 +70,20 @@ impl Replica {
             self.seal_batches();
         }
         if self.committer.permits_proposals(&self.env) {
-            self.propose_cuts();
+            self.agreement.propose_cuts(
+                &self.env,
+                self.get_proposal_pacing(),
+                &self.lanes,
+                &self.peers,
+                &mut self.outbox,
+            );
         }
         self.advance();
         if self.outbox.is_halted() {
             return;
         }
         let mut records = self.outbox.take_journal_records();
-        for instance in &mut self.instances {
-            records.append(&mut instance.journal);
-        }
+        records.extend(self.agreement.take_journal_records());
         if self.outbox.is_statement_due() && self.may_sign_statements() {
             records.push(self.sign_statement());
             records.extend(self.build_withheld_record());
@@ -90,7 +107,12 @@ impl Replica {
         let statement = self.env.sign(Statement {
             sequence: self.commits.sequence,
             acks: self.lanes.iter().map(Lane::get_shown_ack).collect(),
-            votes: self.instances.iter().map(Instance::votes).collect(),
+            votes: self
+                .agreement
+                .instances()
+                .iter()
+                .map(Instance::votes)
+                .collect(),
         });
         let is_withheld = |lane: &Lane| lane.get_shown_ack() != lane.own_ack();
         self.commits.withheld_statement = self.lanes.iter().any(is_withheld).then(|| Statement {
@@ -120,7 +142,7 @@ impl Replica {
                     .map(JournalRecord::Statement),
             )
             .chain(self.build_withheld_record())
-            .chain(self.instances.iter().flat_map(Instance::build_checkpoint))
+            .chain(self.agreement.build_checkpoint())
             .collect()
     }
 
@@ -133,5 +155,13 @@ impl Replica {
             self.recovery.is_awaiting_checkpoint = false;
         }
         self.committer.handle_durable(&self.env, &mut self.outbox);
+    }
+
+    fn get_proposal_pacing(&self) -> ProposalPacing {
+        ProposalPacing {
+            has_unchecked_statements: !self.unchecked_statements.is_empty(),
+            master_interval: self.replacement.proposal_interval,
+            sync_duration: self.committer.get_lasting_duration(),
+        }
     }
 }

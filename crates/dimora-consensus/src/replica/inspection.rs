@@ -52,7 +52,11 @@ impl Replica {
         let (committed_proposal_count, recent_block_count) = self.delivery.count_proposals();
         let find_largest =
             |count: fn(&Lane) -> usize| self.lanes.iter().map(count).fold(0, usize::max);
-        let view_change_counts = self.instances.iter().map(|it| it.count_view_changes());
+        let view_change_counts = self
+            .agreement
+            .instances()
+            .iter()
+            .map(|it| it.count_view_changes());
         TableSizes {
             reply_distance: self.replies.get_greatest_distance(),
             committed_proposal_count,
@@ -74,7 +78,7 @@ impl Replica {
             view: master.view(),
             is_leaving_view: master.votes().voted_view.master > master.view().master,
             accepted_tip: master.get_accepted().map(|proposal| proposal.tip()),
-            counted_tip: self.proposer.reported_tip,
+            counted_tip: self.agreement.counted_tip(),
             lock: master.lock().map(|lock| lock.proposal.clone()),
             committed_height: self.delivery.committed_height(),
             logged_height: self.delivery.height(),
@@ -82,15 +86,16 @@ impl Replica {
             logged_lane_heights: stores.clone().map(|it| it.delivered().height).collect(),
             pending_lane_bytes: stores.map(|it| it.pending_bytes()).collect(),
             proposal_counts: self
-                .instances
+                .agreement
+                .instances()
                 .iter()
-                .map(|it| it.proposals.count_entries())
+                .map(|it| it.proposals().count_entries())
                 .collect(),
         }
     }
 
     /// Returns the master proposal at `tip`, if it is in memory.
     pub fn find_master_proposal(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
-        (self.master().proposals.find(tip)).or_else(|| self.delivery.find_proposal(tip))
+        (self.master().proposals().find(tip)).or_else(|| self.delivery.find_proposal(tip))
     }
 }

@@ -12,7 +12,7 @@ impl Replica {
         let unconfirmed = self.delivery.agreed_height() + 1..=self.committer.durable_height();
         if self.timers.is_expired(Timer::LogCheck, self.env.uptime())
             && !unconfirmed.is_empty()
-            && let Some(certificate) = self.get_trusted_commit()
+            && let Some(certificate) = self.agreement.get_trusted_commit(&self.env)
             && unconfirmed.contains(&certificate.proposal.height())
         {
             let effect = Effect::CompareBlock(certificate.proposal.tip());

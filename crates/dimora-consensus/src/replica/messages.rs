@@ -6,6 +6,8 @@ use super::Replica;
 use crate::environment::MessageResult;
 use crate::notice::Notice;
 use dimora_types::CutCertificate;
+use dimora_types::{ProposalCertificate, Signed, ViewChange};
+use std::sync::Arc;
 
 impl Replica {
     pub(super) fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -18,7 +20,10 @@ impl Replica {
                 .handle_batch(&self.env, from, batch, self.block_sync.is_far_behind)
                 .map(|notices| self.dispatch(notices)),
             PeerMessage::Statement(statement) => self.handle_statement(from, statement),
-            PeerMessage::Proposal(proposal) => self.handle_proposal(proposal),
+            PeerMessage::Proposal(proposal) => self
+                .agreement
+                .handle_proposal(&self.env, proposal)
+                .map(|notices| self.dispatch(notices)),
             PeerMessage::Reply(reply) => self.handle_reply(from, reply),
             PeerMessage::Progress(progress) => self.handle_progress(from, progress),
             PeerMessage::CutCertificate(certificate) => self.handle_cut_certificate(&certificate),
@@ -28,13 +33,19 @@ impl Replica {
             PeerMessage::CommitCertificate(certificate) => {
                 self.handle_certificate(Phase::Commit, certificate)
             }
-            PeerMessage::ViewCertificate(certificate) => self.handle_view_certificate(certificate),
+            PeerMessage::ViewCertificate(certificate) => self
+                .agreement
+                .handle_view_certificate(&self.env, certificate, &mut self.outbox)
+                .map(|notices| self.dispatch(notices)),
             PeerMessage::ViewChange {
                 view_change,
                 lock,
                 certified,
             } => self.handle_view_change(from, view_change, lock, &certified),
-            PeerMessage::NewView(new_view) => self.handle_new_view(new_view),
+            PeerMessage::NewView(new_view) => self
+                .agreement
+                .handle_new_view(&self.env, new_view, &self.peers, &mut self.outbox)
+                .map(|notices| self.dispatch(notices)),
             PeerMessage::Complaint {
                 complaint,
                 receiver_uptime_ms,
@@ -68,5 +79,44 @@ impl Replica {
             .adopt_certificate(&self.env, certificate, &self.peers);
         self.dispatch(Notice::LanesCertified.into());
         result
+    }
+
+    pub(super) fn handle_certificate(
+        &mut self,
+        phase: Phase,
+        certificate: Arc<ProposalCertificate>,
+    ) -> MessageResult {
+        let notices = self.agreement.handle_certificate(
+            &self.env,
+            phase,
+            certificate,
+            &self.peers,
+            &mut self.outbox,
+        )?;
+        self.dispatch(notices);
+        Ok(())
+    }
+
+    fn handle_view_change(
+        &mut self,
+        from: NodeId,
+        view_change: Arc<Signed<ViewChange>>,
+        lock: Option<Arc<ProposalCertificate>>,
+        certified: &CutCertificate,
+    ) -> MessageResult {
+        if !self
+            .agreement
+            .check_view_change(&self.env, from, &view_change)?
+        {
+            return Ok(());
+        }
+        if let Some(lock) = lock {
+            self.handle_certificate(Phase::Prepare, lock.clone())?;
+            self.agreement
+                .offer_base(&self.env, view_change.instance, lock);
+        }
+        self.handle_cut_certificate(certified)?;
+        self.agreement.record_view_change(view_change, &self.lanes);
+        Ok(())
     }
 }

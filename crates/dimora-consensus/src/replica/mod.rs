@@ -6,10 +6,8 @@
 
 mod admission;
 mod admission_window;
-mod agreement;
 mod block_sync;
 mod congestion;
-mod consistency;
 mod diagnosis;
 mod execution;
 mod floors;
@@ -29,10 +27,7 @@ mod resends;
 mod restore;
 mod serve;
 mod statements;
-mod time;
 mod tip_search;
-mod view_change;
-mod view_change_relay;
 
 pub use block_sync::MAX_QUEUED_RANGE_COUNT;
 pub use inspection::{Inspection, TableSizes};
@@ -43,17 +38,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Height, InstanceId, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest,
+    Committee, Height, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest,
     SignedStatement,
 };
 use dimora_watchdog::Watchdog;
 
+use crate::agreement::Agreement;
+use crate::agreement::Instance;
 use crate::api::{Admission, Core, CutPolicy, Effect, HaltReason, Input, Now};
 use crate::config::Config;
 use crate::delivery::Delivery;
 use crate::environment::Environment;
 use crate::group_commit::GroupCommitter;
-use crate::instance::Instance;
 use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -77,7 +73,7 @@ pub struct Replica {
     timers: TimerTable,
     pub(crate) peers: Peers,
     pub(crate) lanes: Lanes,
-    pub(crate) instances: Vec<Instance>,
+    pub(crate) agreement: Agreement,
     pub(crate) watchdog: Watchdog,
     pub(crate) replacement: Replacement,
     pub(crate) outbox: Outbox,
@@ -90,8 +86,6 @@ pub struct Replica {
     admission_window: admission_window::AdmissionWindow,
     congestion: congestion::CongestionMeter,
     resends: resends::Resends,
-    proposer: agreement::Proposer,
-    view_changes: view_change::ViewChangeState,
     pub(crate) committer: GroupCommitter,
     commits: group_commit::CommitState,
     announcements: progress::Announcements,
@@ -107,7 +101,7 @@ pub struct Replica {
 
 impl Replica {
     pub(crate) fn master(&self) -> &Instance {
-        &self.instances[InstanceId::MASTER.index()]
+        self.agreement.master()
     }
 
     fn may_sign_statements(&self) -> bool {
@@ -127,11 +121,28 @@ impl Replica {
 
     fn advance(&mut self) {
         self.needs_advance = false;
-        let master_lock = self.instances[0].lock().map(Arc::as_ref);
+        let master_lock = self.agreement.instances()[0].lock().map(Arc::as_ref);
         let notices = self.lanes.advance(&self.env, master_lock, &mut self.outbox);
         self.dispatch(notices);
-        self.advance_views();
-        self.advance_instances();
+        let notices =
+            self.agreement
+                .advance_views(&self.env, &self.lanes, &self.peers, &mut self.outbox);
+        self.dispatch(notices);
+        for id in self.env.committee.instances() {
+            let excess_latency = self.watchdog.get_excess_latency();
+            let notices = self.agreement.advance_instance(
+                &self.env,
+                id,
+                excess_latency,
+                &self.lanes,
+                &self.peers,
+                &mut self.outbox,
+            );
+            self.dispatch(notices);
+            if id.is_master() || !self.are_backup_votes_suspended(id) {
+                self.agreement.cast_votes(&self.env, id, &mut self.outbox);
+            }
+        }
         self.deliver_blocks();
     }
 

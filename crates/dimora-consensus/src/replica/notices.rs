@@ -2,6 +2,7 @@
 
 use super::Replica;
 use super::repair::STREAM_TIMEOUT;
+use crate::committed::CommitProof;
 use crate::notice::{Notice, Notices};
 
 impl Replica {
@@ -49,6 +50,40 @@ impl Replica {
                     self.queue_request(request);
                 }
             }
+            Notice::ProposalCounted(proposal) => self
+                .watchdog
+                .record_proposal(&proposal.cut.heights(), self.env.uptime()),
+            Notice::MasterCertified(certificate) => {
+                let proof = match self.agreement.holds_retiring_key(&self.env, &certificate) {
+                    true => CommitProof::Replies,
+                    false => CommitProof::Votes,
+                };
+                self.record_committed(&certificate.proposal, proof);
+            }
+            Notice::BackupCommitted(proposal) => {
+                let pairs = proposal.cut.0.iter().zip(self.lanes.iter());
+                let heights: Vec<_> = pairs
+                    .map(|(tip, lane)| tip.height.min(lane.certified().height))
+                    .collect();
+                self.watchdog
+                    .record_commit(proposal.instance, &heights, self.env.uptime());
+            }
+            Notice::ViewEntered {
+                instance,
+                previous_view,
+            } => {
+                let view = self.master().view().master;
+                if instance.is_master() && view > previous_view.master {
+                    self.submit_evidence_on_leaving(previous_view.master);
+                    self.watchdog.record_view(view, self.env.uptime());
+                    self.journal_cooldown();
+                }
+                self.replacement.reset_instance(instance);
+                if instance.is_master() {
+                    self.send_progress();
+                }
+            }
+            Notice::MisbehaviorFound(proof) => self.report_misbehavior(proof),
         }
         Notices::none()
     }

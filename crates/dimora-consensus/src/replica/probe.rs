@@ -19,7 +19,11 @@ impl Replica {
         let withheld = self.commits.withheld_statement.as_ref();
         let own_statement = (self.peers[self.env.node].statement().cloned())
             .filter(|shown| withheld.is_none_or(|it| it.votes == shown.votes));
-        let locks = self.instances.iter().filter_map(|instance| instance.lock());
+        let locks = self
+            .agreement
+            .instances()
+            .iter()
+            .filter_map(|instance| instance.lock());
         let response = ProbeResponse {
             nonce,
             newest_statement: self.find_newest_statement(from),
@@ -34,7 +38,11 @@ impl Replica {
     /// restart its certificates may show more. The thief of a former key may have signed any number.
     fn find_newest_statement(&self, signer: NodeId) -> Option<Arc<SignedStatement>> {
         let certified = build_cut_certificate(&self.lanes, &vec![0; self.lanes.len()]);
-        let locks = self.instances.iter().filter_map(|instance| instance.lock());
+        let locks = self
+            .agreement
+            .instances()
+            .iter()
+            .filter_map(|instance| instance.lock());
         let mut statements: Vec<_> = (self.peers[signer].statement().into_iter())
             .chain(&certified.statements)
             .chain(locks.flat_map(|lock| &lock.statements))

@@ -8,10 +8,10 @@ use dimora_types::{
 };
 
 use super::Replica;
+use crate::agreement::Instance;
 use crate::api::{Event, Now, Recipient};
 use crate::environment::MessageResult;
 use crate::flow_control::FlowControl;
-use crate::instance::Instance;
 use crate::peers::Peers;
 use crate::timers::Timer;
 
@@ -39,8 +39,9 @@ impl Replica {
     ) -> MessageResult {
         Peers::check_progress(&self.env, &progress)?;
         let master_progress = &progress.instances[InstanceId::MASTER.index()];
-        self.refute_master_progress(from, master_progress);
-        self.record_announced_tip(from, master_progress);
+        self.serve_messages(from, self.agreement.find_refutation(master_progress));
+        self.agreement
+            .record_announced_tip(&self.env, from, master_progress);
         let previous = self.peers[from].last_progress();
         if self.peers.key_lease().is_affected_by(previous, &progress) {
             self.timers.expire(Timer::KeyLease);
@@ -107,7 +108,12 @@ impl Replica {
             role: self.env.role,
             heartbeat_lanes: self.list_heartbeat_lanes(),
             certified_heights: self.lanes.get_certified_heights(),
-            instances: self.instances.iter().map(Instance::get_progress).collect(),
+            instances: self
+                .agreement
+                .instances()
+                .iter()
+                .map(Instance::get_progress)
+                .collect(),
             block_height: self.committer.durable_height(),
             first_block_height: self.announcements.first_block_height,
             rule_version: self.delivery.rule_version() as u8,
@@ -141,11 +147,15 @@ impl Replica {
     }
 
     pub(super) fn build_status(&self, now: Now) -> ReplicaStatus {
-        let instances = self.instances.iter().map(|instance| InstanceStatus {
-            view: instance.view(),
-            primary: instance.primary(),
-            committed_height: instance.committed_height(),
-        });
+        let instances = self
+            .agreement
+            .instances()
+            .iter()
+            .map(|instance| InstanceStatus {
+                view: instance.view(),
+                primary: instance.primary(),
+                committed_height: instance.committed_height(),
+            });
         let mut nodes: Vec<_> = (self.peers.iter().zip(self.lanes.iter()))
             .map(|((_, peer), lane)| NodeStatus {
                 role: peer.get_progress(now.uptime).map(|progress| progress.role),

@@ -179,7 +179,7 @@ impl Replica {
 
     fn fetch_instance_state(&mut self) {
         for instance in self.env.committee.instances() {
-            let progress = self.instances[instance.index()].get_progress();
+            let progress = self.agreement.instances()[instance.index()].get_progress();
             let mut sources = BTreeSet::new();
             for (timer, get_position) in self.repair.instances[instance.index()]
                 .iter_mut()

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use dimora_types::{Cut, DecodeError, Phase, RecoveredState, Role, Tip, get_rank};
+use dimora_types::{Cut, DecodeError, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
 use super::{
-    Replica, ReplicaOptions, admission, agreement, block_sync, forwarding, group_commit, progress,
-    recovery, repair, resends, view_change,
+    Replica, ReplicaOptions, admission, block_sync, forwarding, group_commit, progress, recovery,
+    repair, resends,
 };
+use crate::agreement::Agreement;
 use crate::api::Now;
 use crate::delivery::Delivery;
 use crate::environment::Environment;
 use crate::group_commit::GroupCommitter;
-use crate::instance::Instance;
 use crate::journal::JournalRecord;
 use crate::lanes::Lanes;
 use crate::outbox::Outbox;
@@ -73,13 +73,9 @@ impl Replica {
             are_heartbeats_requested: false,
         };
         let lanes = Lanes::new(&env, &cut, own, shown);
-        let instances = committee.instances().map(|id| {
-            let votes = own.map(|statement| statement.votes[id.index()]);
-            Instance::new(id, committee.clone(), votes.unwrap_or_default(), &config)
-        });
         let mut replica = Self {
             lanes,
-            instances: instances.collect(),
+            agreement: Agreement::new(&env, own, cut_policy),
             watchdog: Watchdog::new(
                 config.watchdog.clone(),
                 &committee,
@@ -96,8 +92,6 @@ impl Replica {
             admission_window: Default::default(),
             congestion: Default::default(),
             resends: resends::Resends::new(node_count),
-            proposer: agreement::Proposer::new(committee.instance_count(), cut_policy),
-            view_changes: view_change::ViewChangeState::new(committee.instance_count()),
             commits,
             committer: GroupCommitter::new(tip.height),
             announcements: progress::Announcements::default(),
@@ -134,32 +128,11 @@ impl Replica {
         Ok(replica)
     }
 
-    fn restore_records(&mut self, mut records: Vec<JournalRecord>) {
-        // Roots come first, then the proposals that extend them.
-        records.sort_by_key(|record| matches!(record, JournalRecord::Lock(_)));
-        let mut proposals = vec![Vec::new(); self.instances.len()];
+    fn restore_records(&mut self, records: Vec<JournalRecord>) {
+        self.agreement
+            .restore_records(&self.env, &records, self.delivery.height());
         for record in records {
             match record {
-                JournalRecord::Statement(_) | JournalRecord::WithheldStatement(_) => {}
-                JournalRecord::Proposal(proposal) => {
-                    proposals[proposal.instance.index()].push(proposal);
-                }
-                JournalRecord::Lock(lock) => {
-                    let instance = &mut self.instances[lock.proposal.instance.index()];
-                    // A node that signs no statements journals its locks without its view.
-                    if lock.proposal.view > instance.view() {
-                        instance.enter_view(lock.proposal.view, self.env.uptime());
-                    }
-                    if instance.is_new_certificate(Phase::Prepare, &lock.proposal) {
-                        instance.adopt_certificate(Phase::Prepare, lock);
-                    }
-                }
-                JournalRecord::ViewCertificate(certificate) => {
-                    self.instances[certificate.instance.index()].set_view_certificate(certificate);
-                }
-                JournalRecord::NewView(new_view) => {
-                    self.instances[new_view.instance.index()].adopt_new_view(new_view);
-                }
                 JournalRecord::Cooldown {
                     remaining_ms,
                     is_pending,
@@ -174,15 +147,8 @@ impl Replica {
                 JournalRecord::Proof(evidence) => self.set_proof(evidence),
                 JournalRecord::DataLost => self.recovery.has_lost_data = true,
                 JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),
+                _ => {}
             }
-        }
-        for (instance, proposals) in self.instances.iter_mut().zip(proposals) {
-            // A backup has no log, and needs nothing below its lock.
-            let logged_height = match instance.id().is_master() {
-                true => self.delivery.height(),
-                false => get_rank(instance.lock()).1,
-            };
-            instance.restore_proposals(proposals, logged_height);
         }
         for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
             self.record_statement(statement);

@@ -5,9 +5,9 @@ use dimora_types::{
 };
 
 use super::Replica;
+use crate::agreement::Instance;
 use crate::api::{Effect, Recipient};
 use crate::environment::MessageResult;
-use crate::instance::Instance;
 use crate::lanes::{build_cut_certificate, build_tip_certificates};
 
 /// The most chain elements in one answer.
@@ -62,7 +62,8 @@ impl Replica {
             }
             Fetch::Instance { instance, progress } => {
                 let instance = self
-                    .instances
+                    .agreement
+                    .instances()
                     .get(instance.index())
                     .ok_or("unknown instance")?;
                 self.collect_instance_state(instance, progress)
@@ -204,7 +205,7 @@ impl Replica {
     }
 
     fn collect_ancestors(&self, tip: Tip, above_height: Height) -> Vec<PeerMessage> {
-        let store = &self.master().proposals;
+        let store = &self.master().proposals();
         let find = |tip| store.find(tip).or_else(|| self.delivery.find_proposal(tip));
         std::iter::successors(find(tip), |proposal| find(proposal.parent))
             .take_while(|proposal| proposal.height() > above_height)

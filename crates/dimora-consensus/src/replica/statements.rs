@@ -109,10 +109,7 @@ impl Replica {
     /// Counts every ack and vote of a node's newest statement.
     pub(super) fn record_statement(&mut self, statement: Arc<SignedStatement>) {
         self.lanes.record_acks(&statement);
-        for (instance, votes) in self.instances.iter_mut().zip(&statement.votes) {
-            instance.record_votes(&statement);
-            self.view_changes.has_new_votes |= votes.voted_view > instance.view();
-        }
+        self.agreement.record_votes(&statement);
         self.peers.record_statement(statement);
         self.needs_advance = true;
     }

@@ -43,9 +43,9 @@ fn select_tips(tips: &[(NodeId, Height)], lane_window: Height) -> Vec<(NodeId, H
 
 impl Replica {
     pub(super) fn fetch_proposal_certificates(&mut self) {
-        for index in 0..self.instances.len() {
+        for index in 0..self.agreement.instances().len() {
             for (peer, last_height) in self.poll_tip_sources(index) {
-                let instance = &self.instances[index];
+                let instance = &self.agreement.instances()[index];
                 let height = instance.accepted_height();
                 let tips = instance.list_unproven_tips(height, last_height, &self.lanes);
                 let tips: Vec<_> = tips.map(|(lane, tip)| (lane, tip.height)).collect();
@@ -59,7 +59,7 @@ impl Replica {
 
     /// Returns the nodes to ask now, each with the last proposal that it should be able to prove.
     fn poll_tip_sources(&mut self, index: usize) -> BTreeMap<NodeId, Height> {
-        let (instance, uptime) = (&self.instances[index], self.env.uptime());
+        let (instance, uptime) = (&self.agreement.instances()[index], self.env.uptime());
         let (accepted_height, allowance) = (
             instance.accepted_height(),
             self.peers.queues().get_allowance(),

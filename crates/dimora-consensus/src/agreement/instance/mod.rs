@@ -48,7 +48,7 @@ pub struct Instance {
     window: Height,
     /// Set if earlier views had left too many uncommitted proposals when this one began.
     has_proposal_backlog: bool,
-    pub proposals: ProposalStore,
+    proposals: ProposalStore,
     prepares: Tally,
     commits: Tally,
     /// The prepare certificate of the highest rank.
@@ -63,16 +63,12 @@ pub struct Instance {
     /// The newest view change of each node, for views that this node leads.
     view_changes: BTreeMap<NodeId, Arc<Signed<ViewChange>>>,
     /// After a loss of data, a rank that no forgotten vote of this node exceeds.
-    pub vote_floor: Option<Rank>,
+    pub(super) vote_floor: Option<Rank>,
     /// Records that must be durable before the next statement is sent.
-    pub journal: Vec<JournalRecord>,
+    pub(super) journal: Vec<JournalRecord>,
 }
 
 impl Instance {
-    pub fn count_view_changes(&self) -> usize {
-        self.view_changes.len()
-    }
-
     /// `votes` are those of this node's last durable statement.
     pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes, config: &Config) -> Self {
         let node_count = committee.node_count();
@@ -111,6 +107,18 @@ impl Instance {
 
     pub fn votes(&self) -> Votes {
         self.votes
+    }
+
+    pub fn proposals(&self) -> &ProposalStore {
+        &self.proposals
+    }
+
+    pub fn vote_floor(&self) -> Option<Rank> {
+        self.vote_floor
+    }
+
+    pub fn count_view_changes(&self) -> usize {
+        self.view_changes.len()
     }
 
     pub fn primary(&self) -> NodeId {

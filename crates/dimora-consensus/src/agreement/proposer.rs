@@ -1,0 +1,177 @@
+//! This node as a primary: when it proposes, which cut, and with which time.
+
+use std::time::Duration;
+
+use dimora_types::{Cut, Height, InstanceId, PeerMessage, Proposal, RuleVersion, Timestamp};
+
+use super::instance::Instance;
+use crate::api::{CutContext, CutPolicy, Recipient};
+use crate::environment::Environment;
+use crate::lanes::Lanes;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+
+/// A proposal is dated so that it is at most this old after the sync that precedes its sending.
+const MAX_DEPARTURE_AGE: Duration = Duration::from_secs(1);
+
+/// The most by which a proposal is dated ahead for that. A node with slower syncs stops voting.
+const MAX_SYNC_LEAD: Duration = Duration::from_secs(9);
+
+/// What the other components contribute to the timing of a proposal.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProposalPacing {
+    /// Unchecked statements may certify a batch, so they count as something to propose.
+    pub has_unchecked_statements: bool,
+    /// The least time between two master proposals, if that exceeds the configured interval (W1).
+    pub master_interval: Duration,
+    /// How long a proposal will wait for its group commit.
+    pub sync_duration: Duration,
+}
+
+pub struct Proposer {
+    policy: Option<Box<dyn CutPolicy>>,
+    /// When each instance may next propose.
+    ready_at: Vec<Duration>,
+    /// The uptime at which the clock reaches the time of this node's last master proposal.
+    dated_at: Duration,
+}
+
+impl Proposer {
+    pub fn new(instance_count: usize, policy: Option<Box<dyn CutPolicy>>) -> Self {
+        Self {
+            policy,
+            ready_at: vec![Duration::ZERO; instance_count],
+            dated_at: Duration::ZERO,
+        }
+    }
+
+    /// Returns by how much this node's last master proposal is still ahead of its clock.
+    pub fn get_time_lead(&self, uptime: Duration) -> Duration {
+        self.dated_at.saturating_sub(uptime)
+    }
+
+    pub fn get_deadline(
+        &self,
+        env: &Environment,
+        instance: &Instance,
+        pacing: ProposalPacing,
+        lanes: &Lanes,
+    ) -> Option<Duration> {
+        if !env.is_voting() || instance.primary() != env.node {
+            return None;
+        }
+        let (parent, cut) = instance.get_proposal_parent()?;
+        let mut pairs = lanes.iter().zip(&cut.0);
+        let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
+            || pacing.has_unchecked_statements
+            || instance.get_required_heights(parent.height).is_some()
+            || env.are_heartbeats_requested;
+        let pause = if instance.id().is_master() {
+            pacing
+                .master_interval
+                .saturating_sub(env.config.proposal_interval)
+        } else {
+            Duration::ZERO
+        };
+        has_work.then(|| self.ready_at[instance.id().index()] + pause)
+    }
+
+    /// Does nothing before the instance's deadline.
+    pub fn propose_cut(
+        &mut self,
+        env: &Environment,
+        instance: &mut Instance,
+        pacing: ProposalPacing,
+        lanes: &Lanes,
+        peers: &Peers,
+        outbox: &mut Outbox,
+    ) {
+        let deadline = self.get_deadline(env, instance, pacing, lanes);
+        if deadline.is_none_or(|deadline| deadline > env.uptime()) {
+            return;
+        }
+        self.ready_at[instance.id().index()] = env.uptime() + env.config.proposal_interval;
+        if let Some(time) = self.choose_time(env, instance.id(), pacing.sync_duration, peers)
+            && let Some(proposal) = self.build_proposal(env, instance, time, lanes)
+        {
+            let proposal = env.sign(proposal);
+            instance.insert_own_proposal(proposal.clone());
+            outbox.send_after_commit(Recipient::All, PeerMessage::Proposal(proposal));
+        }
+    }
+
+    /// A master proposal that will wait for a slow disk is dated ahead. Its time does not fall when
+    /// the disk becomes faster.
+    fn choose_time(
+        &mut self,
+        env: &Environment,
+        id: InstanceId,
+        sync_duration: Duration,
+        peers: &Peers,
+    ) -> Option<Timestamp> {
+        let time = peers.read_clocks(env).choose_proposal_time()?;
+        if !id.is_master() {
+            return Some(time);
+        }
+        let lead = sync_duration
+            .saturating_sub(MAX_DEPARTURE_AGE)
+            .min(MAX_SYNC_LEAD);
+        self.dated_at = self.dated_at.max(env.uptime() + lead);
+        Some(time.saturating_add(self.get_time_lead(env.uptime())))
+    }
+
+    fn build_proposal(
+        &mut self,
+        env: &Environment,
+        instance: &Instance,
+        time: Timestamp,
+        lanes: &Lanes,
+    ) -> Option<Proposal> {
+        let (parent, parent_cut) = instance.get_proposal_parent()?;
+        let required_heights = instance.get_required_heights(parent.height);
+        let mut heights = lanes.get_certified_heights();
+        if let Some(policy) = &mut self.policy {
+            let context = CutContext {
+                instance: instance.id(),
+                view: instance.view(),
+                parent: parent_cut,
+                required_heights: required_heights.as_deref(),
+                get_batch: &|lane, height| lanes.get(lane.index())?.store().get(height).cloned(),
+                now: env.now,
+            };
+            policy.limit_heights(&context, &mut heights);
+        }
+        let cut = extend_cut(parent_cut, &heights, lanes);
+        let is_useful = match required_heights {
+            // After a restart the primary may first have to learn the certificates again.
+            Some(required_heights) => can_cover(parent_cut, &required_heights, lanes),
+            // A recovery waits for a number of proposals, which then need not wait for the lanes.
+            None => cut != *parent_cut || env.are_heartbeats_requested,
+        };
+        is_useful.then(|| Proposal {
+            rule_version: RuleVersion::CURRENT,
+            instance: instance.id(),
+            view: instance.view(),
+            parent,
+            cut,
+            time: Some(time),
+        })
+    }
+}
+
+/// Moves each lane of `parent` up to its certified tip at `heights`. No lane moves backwards.
+fn extend_cut(parent: &Cut, heights: &[Height], lanes: &Lanes) -> Cut {
+    let tips = parent.0.iter().enumerate().map(|(index, parent_tip)| {
+        let tip = lanes[index].find_certified_tip(heights[index]);
+        tip.filter(|tip| tip.height > parent_tip.height)
+            .unwrap_or(*parent_tip)
+    });
+    Cut(tips.collect())
+}
+
+/// Returns true if `parent` or a lane's certificate reaches each of `required_heights`.
+fn can_cover(parent: &Cut, required_heights: &[Height], lanes: &Lanes) -> bool {
+    required_heights.iter().enumerate().all(|(index, height)| {
+        lanes[index].certified().height.max(parent.0[index].height) >= *height
+    })
+}
