@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dimora_types::{
-    InstanceId, InstanceView, NodeId, Proof, ProposalCertificate, SignedBatch, SignedProposal,
+    Block, InstanceId, InstanceView, NodeId, Proof, ProposalCertificate, SignedBatch,
+    SignedProposal,
 };
 
 #[derive(Debug)]
@@ -28,6 +29,8 @@ pub enum Notice {
     ProposalCounted(Arc<SignedProposal>),
     /// The master has a new highest commit certificate.
     MasterCertified(Arc<ProposalCertificate>),
+    /// A master proposal is known to be committed, by a certificate, by replies or by its child.
+    MasterCommitted(Arc<SignedProposal>),
     BackupCommitted(Arc<SignedProposal>),
     ViewEntered {
         instance: InstanceId,
@@ -35,6 +38,10 @@ pub enum Notice {
     },
     /// Two messages of the master's primary contradict each other. Their signatures may be unchecked.
     MisbehaviorFound(Proof),
+    /// A block has been added to the next group commit.
+    BlockDelivered(Arc<Block>),
+    /// The last delivered block has ended this batch's epoch without ordering it.
+    BatchAbandoned(Arc<SignedBatch>),
 }
 
 /// Notices in the order in which they arose.

@@ -26,8 +26,6 @@ pub struct AdmissionQueue {
     requests: VecDeque<Arc<SignedRequest>>,
     queued_bytes: usize,
     sealed_at: Duration,
-    /// The uptime at which the last block was delivered.
-    pub delivered_at: Duration,
 }
 
 impl AdmissionQueue {
@@ -102,7 +100,7 @@ impl Replica {
 
     pub(super) fn pace_acks(&mut self) {
         let backlog = Backlog {
-            executed_height: self.replies.executed_height(),
+            executed_height: self.execution.replies().executed_height(),
             durable_height: self.committer.durable_height(),
             certificate_delay: self.congestion.get_queueing_delay(self.env.uptime()),
             write_delay: self.committer.get_wait(self.env.uptime()),
@@ -155,7 +153,7 @@ impl Replica {
             .filter(|(_, peer)| peer.is_voting(self.env.uptime()))
             .count();
         let idle_limit = interval + interval / 4 * rank as u32;
-        let is_idle = self.env.uptime() > self.admission.delivered_at + idle_limit;
+        let is_idle = self.env.uptime() > self.execution.delivered_at() + idle_limit;
         (is_idle && undelivered_count == 0).then_some(sealed_at + interval)
     }
 

@@ -124,14 +124,15 @@ fn get_voted_height(progress: &Progress) -> Height {
 
 impl Replica {
     pub(super) fn sync_blocks(&mut self) {
-        let (uptime, height) = (self.env.uptime(), self.delivery.height());
+        let (uptime, height) = (self.env.uptime(), self.execution.delivery().height());
         let claims = (self.peers.get_responsive(uptime)).map(|(_, it)| get_voted_height(it));
         let target = find_nth_highest(claims, self.env.committee.weak_quorum()).unwrap_or(0);
         let is_behind = (self.peers.get_responsive(uptime)).any(|(_, it)| it.block_height > height);
-        let is_waiting = is_behind && !self.is_execution_busy();
+        let is_waiting = is_behind && !self.execution.is_busy(&self.env, &self.lanes);
         let needs_ranges = target > height + START_DISTANCE.min(self.env.config.proposal_window);
-        let needs_proposals =
-            needs_ranges && self.is_before_revocation() && self.delivery.is_missing(height + 1);
+        let needs_proposals = needs_ranges
+            && self.is_before_revocation()
+            && self.execution.delivery().is_missing(height + 1);
         let sync = &mut self.block_sync;
         sync.target_height = target;
         (sync.lookahead).take_if(|(_, above_height)| !needs_proposals || *above_height < height);
@@ -144,7 +145,7 @@ impl Replica {
         } else if is_waiting && let Some(peer) = oldest_source {
             sync.charge_wait(peer, self.env.config.tick_interval);
         }
-        sync.is_far_behind = target.max(self.delivery.committed_height())
+        sync.is_far_behind = target.max(self.execution.delivery().committed_height())
             > height + 2 * self.env.config.proposal_window;
         let has_advanced = match sync.ranges.front() {
             Some((last_height, _)) => *last_height <= height,
@@ -154,7 +155,7 @@ impl Replica {
         if sync.waiting_since.0 < height {
             sync.stall_count = 0;
         }
-        let has_near_gap = needs_proposals && self.delivery.has_near_gap();
+        let has_near_gap = needs_proposals && self.execution.delivery().has_near_gap();
         if has_advanced || !is_waiting {
             sync.waiting_since = (height, uptime);
             self.walk_proposals(has_near_gap);
@@ -168,7 +169,7 @@ impl Replica {
                 .lanes
                 .iter()
                 .map(|lane| lane.store().find_complete_height());
-            let missing = self.delivery.find_missing_ancestor();
+            let missing = self.execution.delivery().find_missing_ancestor();
             sync.record_timeout((height, missing, complete_heights.collect()));
             // These come first, because the retry may occupy the only idle peer.
             self.search_certificate(timeout_count);
@@ -189,20 +190,20 @@ impl Replica {
     /// Returns true if the next blocks' certificates may need a revoked key. The end of a range would then
     /// be discarded, so the node first fetches the proposals, and then only ranges that those prove.
     fn is_before_revocation(&self) -> bool {
-        self.delivery.height() < self.env.committee.last_revoked_height()
+        self.execution.delivery().height() < self.env.committee.last_revoked_height()
     }
 
     /// All outstanding ranges fit in half of what one lane may hold.
     fn get_range_length(&self) -> Height {
         let range_bytes =
             TARGET_RANGE_BYTES.min(2 * self.env.config.lane_budget_bytes / MAX_RANGE_COUNT);
-        let length = range_bytes / self.delivery.mean_block_bytes().max(1);
+        let length = range_bytes / self.execution.delivery().mean_block_bytes().max(1);
         length.clamp(1, usize::from(MAX_BLOCK_FETCH_COUNT)) as Height
     }
 
     fn retry_oldest_range(&mut self) {
         // The range ends as high as it can, because a block without a certificate needs its child.
-        let first_height = self.delivery.height() + 1;
+        let first_height = self.execution.delivery().height() + 1;
         let last_height = first_height + Height::from(MAX_BLOCK_FETCH_COUNT) - 1;
         let Some(peer) = self.select_idle_source(first_height) else {
             return;
@@ -233,15 +234,18 @@ impl Replica {
                 .block_sync
                 .ranges
                 .back()
-                .map_or(self.delivery.height(), |r| r.0);
+                .map_or(self.execution.delivery().height(), |r| r.0);
             let mut last_height = target.min(requested_height + self.get_range_length());
             if self.is_before_revocation() {
                 let mut heights = requested_height + 1..=last_height;
-                let first_missing = heights.find(|height| self.delivery.is_missing(*height));
+                let first_missing =
+                    heights.find(|height| self.execution.delivery().is_missing(*height));
                 last_height = first_missing.map_or(last_height, |height| height - 1);
             }
             // A node that lags only in execution has the data already.
-            if last_height <= requested_height || self.delivery.has_data(last_height, &self.lanes) {
+            if last_height <= requested_height
+                || self.execution.delivery().has_data(last_height, &self.lanes)
+            {
                 return;
             }
             let has_room = |peer| self.block_sync.count_ranges(peer) < MAX_QUEUED_RANGE_COUNT;
@@ -283,7 +287,10 @@ impl Replica {
             id: (self.peers[peer].flow_control).open_block_fetch(self.env.uptime()),
             first_height,
             count: (last_height - first_height + 1) as u16,
-            filter: self.delivery.build_batch_filter(last_height, &self.lanes),
+            filter: self
+                .execution
+                .delivery()
+                .build_batch_filter(last_height, &self.lanes),
         };
         self.send_fetch(peer, fetch);
     }

@@ -97,20 +97,20 @@ impl Replica {
     /// Returns the next height if it is committed, and stays out of the logs of this node and of 2f peers.
     /// Restores that keep the journals can leave a block in none but the replaced directories.
     fn find_lost_height(&self) -> Option<Height> {
-        let (height, uptime) = (self.delivery.height(), self.env.uptime());
+        let (height, uptime) = (self.execution.delivery().height(), self.env.uptime());
         let lacking_count = (self.peers.get_responsive(uptime))
             .filter(|(_, progress)| progress.block_height <= height)
             .count();
-        let is_overdue = self.delivery.committed_height() > height
-            && !self.is_execution_busy()
-            && uptime >= self.admission.delivered_at + DELIVERY_TIMEOUT;
+        let is_overdue = self.execution.delivery().committed_height() > height
+            && !self.execution.is_busy(&self.env, &self.lanes)
+            && uptime >= self.execution.delivered_at() + DELIVERY_TIMEOUT;
         (is_overdue && lacking_count + 1 >= self.env.committee.quorum()).then_some(height + 1)
     }
 
     /// A peer that claims the next block and withholds it must not hide the cause. So it suffices
     /// that f+1 peers have pruned that block, and that no other has supplied it.
     fn find_pruned_height(&self) -> Option<Height> {
-        let next_height = self.delivery.height() + 1;
+        let next_height = self.execution.delivery().height() + 1;
         let pruned_count = (self.peers.get_responsive(self.env.uptime()))
             .filter(|(_, progress)| progress.first_block_height > next_height)
             .count();

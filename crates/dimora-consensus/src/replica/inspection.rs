@@ -49,7 +49,8 @@ pub struct TableSizes {
 
 impl Replica {
     pub fn measure_tables(&self) -> TableSizes {
-        let (committed_proposal_count, recent_block_count) = self.delivery.count_proposals();
+        let (committed_proposal_count, recent_block_count) =
+            self.execution.delivery().count_proposals();
         let find_largest =
             |count: fn(&Lane) -> usize| self.lanes.iter().map(count).fold(0, usize::max);
         let view_change_counts = self
@@ -58,7 +59,7 @@ impl Replica {
             .iter()
             .map(|it| it.count_view_changes());
         TableSizes {
-            reply_distance: self.replies.get_greatest_distance(),
+            reply_distance: self.execution.replies().get_greatest_distance(),
             committed_proposal_count,
             recent_block_count,
             unexecuted_block_count: self.resends.count_unexecuted_blocks(),
@@ -80,8 +81,8 @@ impl Replica {
             accepted_tip: master.get_accepted().map(|proposal| proposal.tip()),
             counted_tip: self.agreement.counted_tip(),
             lock: master.lock().map(|lock| lock.proposal.clone()),
-            committed_height: self.delivery.committed_height(),
-            logged_height: self.delivery.height(),
+            committed_height: self.execution.delivery().committed_height(),
+            logged_height: self.execution.delivery().height(),
             certified_heights: self.lanes.get_certified_heights(),
             logged_lane_heights: stores.clone().map(|it| it.delivered().height).collect(),
             pending_lane_bytes: stores.map(|it| it.pending_bytes()).collect(),
@@ -96,6 +97,7 @@ impl Replica {
 
     /// Returns the master proposal at `tip`, if it is in memory.
     pub fn find_master_proposal(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
-        (self.master().proposals().find(tip)).or_else(|| self.delivery.find_proposal(tip))
+        (self.master().proposals().find(tip))
+            .or_else(|| self.execution.delivery().find_proposal(tip))
     }
 }

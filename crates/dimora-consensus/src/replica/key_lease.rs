@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Committee, Height};
+use dimora_types::Committee;
 
 use super::Replica;
+use crate::notice::Notice;
 use crate::timers::Timer;
 
 impl Replica {
@@ -15,25 +16,14 @@ impl Replica {
         }
     }
 
-    pub(super) fn get_signable_height(&self) -> Height {
-        match self.peers.key_lease().is_complete() {
-            true => self.delivery.agreed_height(),
-            false => self.signable_height,
-        }
-    }
-
-    pub(super) fn update_signable_height(&mut self) -> Height {
-        self.signable_height = self.get_signable_height();
-        self.signable_height
-    }
-
     pub(super) fn handle_keys_changed(&mut self, committee: Arc<Committee>) {
-        self.signable_height = (self.get_signable_height()).min(self.replies.executed_height());
-        self.delivery.discard_agreement(self.signable_height);
+        self.execution.discard_unexecuted_agreement(&self.peers);
         self.peers.reset_key_lease(&committee);
         self.timers.expire(Timer::KeyLease);
         self.env.committee = committee;
-        self.record_trusted_commit();
+        if let Some(certificate) = self.agreement.get_trusted_commit(&self.env) {
+            self.dispatch(Notice::MasterCertified(certificate.clone()).into());
+        }
         self.send_progress();
     }
 }

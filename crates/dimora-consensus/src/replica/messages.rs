@@ -6,6 +6,7 @@ use super::Replica;
 use crate::environment::MessageResult;
 use crate::notice::Notice;
 use dimora_types::CutCertificate;
+use dimora_types::{BlockCertificate, SignedProposal};
 use dimora_types::{ProposalCertificate, Signed, ViewChange};
 use std::sync::Arc;
 
@@ -24,7 +25,10 @@ impl Replica {
                 .agreement
                 .handle_proposal(&self.env, proposal)
                 .map(|notices| self.dispatch(notices)),
-            PeerMessage::Reply(reply) => self.handle_reply(from, reply),
+            PeerMessage::Reply(reply) => {
+                self.execution
+                    .handle_reply(&self.env, from, reply, &mut self.outbox)
+            }
             PeerMessage::Progress(progress) => self.handle_progress(from, progress),
             PeerMessage::CutCertificate(certificate) => self.handle_cut_certificate(&certificate),
             PeerMessage::PrepareCertificate(certificate) => {
@@ -117,6 +121,29 @@ impl Replica {
         }
         self.handle_cut_certificate(certified)?;
         self.agreement.record_view_change(view_change, &self.lanes);
+        Ok(())
+    }
+
+    fn handle_block(
+        &mut self,
+        proposal: &Arc<SignedProposal>,
+        certificate: Option<Arc<BlockCertificate>>,
+    ) -> MessageResult {
+        self.agreement.extend_base_ancestry(proposal);
+        let max_height = self.get_max_attested_height();
+        if let Some(proof) =
+            self.execution
+                .admit_block(&self.env, proposal, certificate, max_height, &self.peers)?
+        {
+            let notices = self.execution.record_committed(
+                proposal,
+                proof,
+                &self.agreement,
+                &mut self.lanes,
+                &mut self.outbox,
+            );
+            self.dispatch(notices);
+        }
         Ok(())
     }
 }

@@ -9,13 +9,11 @@ mod admission_window;
 mod block_sync;
 mod congestion;
 mod diagnosis;
-mod execution;
 mod floors;
 mod forwarding;
 mod group_commit;
 mod inspection;
 mod key_lease;
-mod log_check;
 mod messages;
 mod notices;
 mod probe;
@@ -38,8 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Height, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest,
-    SignedStatement,
+    Committee, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest, SignedStatement,
 };
 use dimora_watchdog::Watchdog;
 
@@ -47,14 +44,13 @@ use crate::agreement::Agreement;
 use crate::agreement::Instance;
 use crate::api::{Admission, Core, CutPolicy, Effect, HaltReason, Input, Now};
 use crate::config::Config;
-use crate::delivery::Delivery;
 use crate::environment::Environment;
+use crate::execution::Execution;
 use crate::group_commit::GroupCommitter;
 use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
-use crate::replies::ReplyCollector;
 use crate::timers::{Timer, TimerTable};
 
 pub struct ReplicaOptions {
@@ -79,9 +75,7 @@ pub struct Replica {
     pub(crate) outbox: Outbox,
     /// The newest statement of each peer that has sent one since the last group commit.
     unchecked_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
-    signable_height: Height,
-    delivery: Delivery,
-    replies: ReplyCollector,
+    execution: Execution,
     admission: admission::AdmissionQueue,
     admission_window: admission_window::AdmissionWindow,
     congestion: congestion::CongestionMeter,
@@ -143,7 +137,19 @@ impl Replica {
                 self.agreement.cast_votes(&self.env, id, &mut self.outbox);
             }
         }
-        self.deliver_blocks();
+        let notices = self.execution.record_stored_ancestors(
+            &self.agreement,
+            &mut self.lanes,
+            &mut self.outbox,
+        );
+        self.dispatch(notices);
+        let notices = self.execution.deliver_blocks(
+            &self.env,
+            &mut self.lanes,
+            &self.peers,
+            &mut self.outbox,
+        );
+        self.dispatch(notices);
     }
 
     fn update_congestion(&mut self) {
@@ -172,7 +178,16 @@ impl Replica {
         self.pace_acks();
         self.release_held_resends();
         self.sync_blocks();
-        self.check_log();
+        if self.timers.is_expired(Timer::LogCheck, self.env.uptime())
+            && self.execution.request_log_check(
+                &self.env,
+                self.committer.durable_height(),
+                &self.agreement,
+                &mut self.outbox,
+            )
+        {
+            self.restart_timer(Timer::LogCheck);
+        }
         self.repair_gaps();
         self.forward_certificates();
         self.monitor_primaries();
@@ -211,7 +226,17 @@ impl Core for Replica {
                         .report_invalid_message(batch.lane(), cause, &mut self.outbox);
                 }
             }
-            Input::Executed(header) => self.handle_executed(header),
+            Input::Executed(header) => {
+                self.resends.record_execution();
+                self.lanes.record_execution();
+                self.execution.handle_executed(
+                    &self.env,
+                    header,
+                    self.block_sync.is_active(),
+                    &self.peers,
+                    &mut self.outbox,
+                );
+            }
             Input::BlockMismatch(height) => self.outbox.halt(HaltReason::Forked { height }),
             Input::Resign => self.resign(),
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),

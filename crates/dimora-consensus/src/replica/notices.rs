@@ -2,7 +2,6 @@
 
 use super::Replica;
 use super::repair::STREAM_TIMEOUT;
-use crate::committed::CommitProof;
 use crate::notice::{Notice, Notices};
 
 impl Replica {
@@ -54,12 +53,29 @@ impl Replica {
                 .watchdog
                 .record_proposal(&proposal.cut.heights(), self.env.uptime()),
             Notice::MasterCertified(certificate) => {
-                let proof = match self.agreement.holds_retiring_key(&self.env, &certificate) {
-                    true => CommitProof::Replies,
-                    false => CommitProof::Votes,
-                };
-                self.record_committed(&certificate.proposal, proof);
+                return self.execution.record_certificate(
+                    &self.env,
+                    &certificate,
+                    &self.agreement,
+                    &mut self.lanes,
+                    &mut self.outbox,
+                );
             }
+            Notice::MasterCommitted(proposal) => {
+                let (id, heights, uptime) =
+                    (proposal.instance, proposal.cut.heights(), self.env.uptime());
+                match proposal.view < self.master().view() {
+                    true => self.watchdog.record_committed_cut(id, &heights, uptime),
+                    false => self.watchdog.record_commit(id, &heights, uptime),
+                }
+                self.prune_master_proposals();
+            }
+            Notice::BlockDelivered(block) => {
+                self.forget_ordered_evidence(&block);
+                self.resends.record_block(block);
+                self.prune_master_proposals();
+            }
+            Notice::BatchAbandoned(batch) => self.requeue_requests(&batch),
             Notice::BackupCommitted(proposal) => {
                 let pairs = proposal.cut.0.iter().zip(self.lanes.iter());
                 let heights: Vec<_> = pairs
@@ -86,5 +102,14 @@ impl Replica {
             Notice::MisbehaviorFound(proof) => self.report_misbehavior(proof),
         }
         Notices::none()
+    }
+
+    fn prune_master_proposals(&mut self) {
+        let durable_height = self.committer.durable_height();
+        let height = self
+            .execution
+            .get_prunable_height(&self.env, durable_height);
+        self.agreement
+            .prune_master_proposals(height, durable_height);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     Height, InstanceId, InstanceStatus, NodeId, NodeStatus, PeerMessage, Progress, ReplicaStatus,
-    Role, Timestamp, convert_to_ms,
+    Role, convert_to_ms,
 };
 
 use super::Replica;
@@ -19,8 +19,6 @@ use crate::timers::Timer;
 pub struct Announcements {
     /// The sequence number of this node's last statement at the last tick.
     tick_sequence: u64,
-    /// The time of the last executed block.
-    pub ledger_time: Timestamp,
     pub first_block_height: Height,
 }
 
@@ -85,7 +83,7 @@ impl Replica {
         // Peers that are about as far behind would only pass the role on.
         if (previous_role, role) == (Role::Voting, Role::CatchingUp)
             && self.block_sync.is_far_behind
-            && self.is_execution_busy()
+            && self.execution.is_busy(&self.env, &self.lanes)
             && self.is_quorum_ahead()
         {
             self.resign();
@@ -116,7 +114,7 @@ impl Replica {
                 .collect(),
             block_height: self.committer.durable_height(),
             first_block_height: self.announcements.first_block_height,
-            rule_version: self.delivery.rule_version() as u8,
+            rule_version: self.execution.delivery().rule_version() as u8,
             process_id: self.recovery.get_process_id(),
             duplicated_nodes: self.peers.list_duplicated_nodes(self.env.uptime()),
             echoed_uptimes_ms: (self.peers.iter())
@@ -175,10 +173,10 @@ impl Replica {
             role: self.env.role,
             view: self.master().view().master,
             master_primary: self.master().primary(),
-            block_height: self.replies.executed_height(),
-            agreed_height: self.get_signable_height(),
+            block_height: self.execution.replies().executed_height(),
+            agreed_height: self.execution.get_signable_height(&self.peers),
 
-            ledger_time: self.announcements.ledger_time,
+            ledger_time: self.execution.ledger_time(),
             voting_node_count: self.peers.count_voting_nodes(&self.env, now.uptime) as u32,
             quorum: self.env.committee.quorum() as u32,
             recovering_lanes: self.lanes.list_recovering(&self.env),

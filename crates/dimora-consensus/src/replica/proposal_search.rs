@@ -32,7 +32,7 @@ impl Replica {
     /// Returns the greatest height at which replies prove a block. A forged block above the true ones would
     /// keep the node from voting, and no commit would ever contradict it.
     pub(super) fn get_max_attested_height(&self) -> Height {
-        let near_height = self.delivery.height() + MAX_ATTESTED_DISTANCE;
+        let near_height = self.execution.delivery().height() + MAX_ATTESTED_DISTANCE;
         match self.block_sync.has_asked_every_peer() {
             true => near_height.max(self.block_sync.target_height),
             false => near_height,
@@ -41,16 +41,19 @@ impl Replica {
 
     /// Looks at other heights with each of the `timeout_count` timeouts of the next block.
     pub(super) fn search_certificate(&mut self, timeout_count: Height) {
-        let (count, height) = (Height::from(MAX_BLOCK_FETCH_COUNT), self.delivery.height());
+        let (count, height) = (
+            Height::from(MAX_BLOCK_FETCH_COUNT),
+            self.execution.delivery().height(),
+        );
         let first_height = height + 1 + timeout_count * count % SEARCH_DISTANCE;
-        let missing = self.delivery.find_missing_ancestor();
+        let missing = self.execution.delivery().find_missing_ancestor();
         if timeout_count > 0
             && missing.is_none_or(|tip| tip.height >= first_height + SEARCH_DISTANCE)
         {
             self.search_proposals(first_height);
         }
         let far_heights = height + MAX_ATTESTED_DISTANCE..self.get_max_attested_height();
-        if self.delivery.committed_height() == height && !far_heights.is_empty() {
+        if self.execution.delivery().committed_height() == height && !far_heights.is_empty() {
             let step_count = timeout_count + 1 - self.lanes.len() as Height;
             let depth = step_count * count % (far_heights.end - far_heights.start);
             self.search_proposals(far_heights.end + 1 - count - depth);
@@ -66,7 +69,7 @@ impl Replica {
 
     /// Fetches the proposals above the last block, once. Their highest valid certificate proves the rest.
     pub(super) fn fetch_next_proposals(&mut self) {
-        let height = self.delivery.height();
+        let height = self.execution.delivery().height();
         if self.block_sync.lookahead.is_none()
             && let Some(peer) = self.select_idle_source(height + 1)
         {
@@ -79,7 +82,7 @@ impl Replica {
     /// Continues the walk, or starts one if `is_stalled`.
     pub(super) fn walk_proposals(&mut self, is_stalled: bool) {
         let (uptime, previous) = (self.env.uptime(), self.block_sync.walk.take());
-        let Some(missing) = self.delivery.find_missing_ancestor() else {
+        let Some(missing) = self.execution.delivery().find_missing_ancestor() else {
             if previous.is_some() {
                 // Their answers were discarded, since nothing vouched for them yet.
                 self.block_sync.cancel_ranges();
@@ -99,7 +102,8 @@ impl Replica {
             }
             self.block_sync.charge_timeout(step.peer);
         }
-        let count = (missing.height - self.delivery.height()).min(MAX_PROPOSAL_FETCH_COUNT.into());
+        let count = (missing.height - self.execution.delivery().height())
+            .min(MAX_PROPOSAL_FETCH_COUNT.into());
         let first_height = missing.height - count + 1;
         if is_stalled && let Some(peer) = self.select_idle_source(missing.height) {
             let id = self.peers[peer].flow_control.open_block_fetch(uptime);

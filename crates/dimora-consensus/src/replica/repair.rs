@@ -90,7 +90,7 @@ impl Replica {
         self.fetch_instance_state();
         self.fetch_proposal_certificates();
         self.fetch_lane_certificates();
-        if !self.block_sync.is_active() || self.delivery.is_next_block_recent() {
+        if !self.block_sync.is_active() || self.execution.delivery().is_next_block_recent() {
             let timers = self.repair.batches.iter().chain([&self.repair.ancestors]);
             update_reservations(timers, &mut self.peers, self.env.uptime());
             self.fetch_ancestors();
@@ -127,7 +127,7 @@ impl Replica {
 
     fn fetch_batches(&mut self) {
         for lane in self.repair.lane_order.clone() {
-            let committed_tips = self.delivery.list_committed_tips(lane);
+            let committed_tips = self.execution.delivery().list_committed_tips(lane);
             let (above_height, missing) = self.lanes[lane.index()].find_gap(committed_tips);
             // Behind a queue the missing batches are on their way, and copies would lengthen it. An owner
             // can send slowly on purpose, so that holds back no certified batch.
@@ -227,8 +227,8 @@ impl Replica {
 
     fn fetch_ancestors(&mut self) {
         let (missing, above_height) = (
-            self.delivery.find_missing_ancestor(),
-            self.delivery.height(),
+            self.execution.delivery().find_missing_ancestor(),
+            self.execution.delivery().height(),
         );
         let get_claim = |_: &Peer| missing.map(|tip| tip.height);
         let timer = &mut self.repair.ancestors;

@@ -11,15 +11,14 @@ use super::{
 };
 use crate::agreement::Agreement;
 use crate::api::Now;
-use crate::delivery::Delivery;
 use crate::environment::Environment;
+use crate::execution::Execution;
 use crate::group_commit::GroupCommitter;
 use crate::journal::JournalRecord;
 use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
-use crate::replies::ReplyCollector;
 use crate::timers::TimerTable;
 
 impl Replica {
@@ -85,9 +84,7 @@ impl Replica {
             replacement: Replacement::new(&committee),
             outbox: Outbox::default(),
             unchecked_statements: Default::default(),
-            signable_height: 0,
-            delivery: Delivery::new(recovered.last_proposal.as_deref(), &config),
-            replies: ReplyCollector::new(tip.height),
+            execution: Execution::new(&env, recovered.last_proposal.as_deref()),
             admission: admission::AdmissionQueue::default(),
             admission_window: Default::default(),
             congestion: Default::default(),
@@ -130,7 +127,7 @@ impl Replica {
 
     fn restore_records(&mut self, records: Vec<JournalRecord>) {
         self.agreement
-            .restore_records(&self.env, &records, self.delivery.height());
+            .restore_records(&self.env, &records, self.execution.delivery().height());
         for record in records {
             match record {
                 JournalRecord::Cooldown {

@@ -206,7 +206,11 @@ impl Replica {
 
     fn collect_ancestors(&self, tip: Tip, above_height: Height) -> Vec<PeerMessage> {
         let store = &self.master().proposals();
-        let find = |tip| store.find(tip).or_else(|| self.delivery.find_proposal(tip));
+        let find = |tip| {
+            store
+                .find(tip)
+                .or_else(|| self.execution.delivery().find_proposal(tip))
+        };
         std::iter::successors(find(tip), |proposal| find(proposal.parent))
             .take_while(|proposal| proposal.height() > above_height)
             .take(MAX_ELEMENT_COUNT)

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use dimora_types::{BatchFilter, Block, Height, NodeId, RuleVersion, SignedProposal, Tip};
 
+use super::committed::{CommitProof, CommittedProposals};
 use crate::agreement::ProposalStore;
 use crate::api::HaltReason;
-use crate::committed::{CommitProof, CommittedProposals};
 use crate::config::Config;
 use crate::environment::Environment;
 use crate::lanes::{Availability, Lane, Lanes};
