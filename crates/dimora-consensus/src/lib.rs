@@ -21,6 +21,7 @@ mod peers;
 mod repair_timer;
 mod replacement;
 mod replica;
+mod statements;
 mod tally;
 #[cfg(test)]
 mod testing;

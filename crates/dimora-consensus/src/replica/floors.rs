@@ -50,7 +50,12 @@ impl Replica {
         if self.master().is_memory_complete() && self.check_lane_floors() {
             self.recovery.has_lost_data = false;
             self.recovery.is_awaiting_checkpoint = true;
-            self.resume_statements();
+            self.signer.resume_statements(
+                &self.env,
+                self.recovery.current_key_sequence,
+                &self.peers,
+                &mut self.outbox,
+            );
             self.committer.request_checkpoint();
         }
     }

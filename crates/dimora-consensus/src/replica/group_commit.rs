@@ -2,23 +2,11 @@
 
 use std::time::Duration;
 
-use dimora_types::{PeerMessage, Statement};
-
 use super::Replica;
-use crate::agreement::Instance;
 use crate::agreement::ProposalPacing;
-use crate::api::Recipient;
 use crate::group_commit::PendingWork;
 use crate::journal::JournalRecord;
-use crate::lanes::Lane;
 use crate::timers::Timer;
-
-#[derive(Debug, Default)]
-pub struct CommitState {
-    pub sequence: u64,
-    pub withheld_statement: Option<Statement>,
-    ends_recovery: bool,
-}
 
 impl Replica {
     pub(super) fn get_commit_deadline(&self) -> Option<Duration> {
@@ -33,7 +21,7 @@ impl Replica {
         let backups = self.agreement.backups().iter();
         PendingWork {
             may_sign_statements: self.may_sign_statements(),
-            has_unchecked_statements: !self.unchecked_statements.is_empty(),
+            has_unchecked_statements: self.inbox.has_unchecked(),
             master_proposal_at: self.agreement.get_proposal_deadline(
                 &self.env,
                 self.master(),
@@ -85,49 +73,26 @@ impl Replica {
         let mut records = self.outbox.take_journal_records();
         records.extend(self.agreement.take_journal_records());
         if self.outbox.is_statement_due() && self.may_sign_statements() {
-            records.push(self.sign_statement());
-            records.extend(self.build_withheld_record());
+            let statement = self.signer.sign_statement(
+                &self.env,
+                &self.lanes,
+                &self.agreement,
+                &mut self.outbox,
+            );
+            self.restart_timer(Timer::StatementRepeat);
+            self.record_statement(statement.clone());
+            records.push(JournalRecord::Statement(statement));
+            records.extend(self.signer.build_withheld_record());
         }
         if self.committer.is_checkpoint_due(&self.env) {
             let records = self.build_checkpoint();
-            self.commits.ends_recovery = self.recovery.is_awaiting_checkpoint;
+            self.recovery.is_checkpoint_in_flight = self.recovery.is_awaiting_checkpoint;
             self.committer
                 .persist_checkpoint(&self.env, &records, &mut self.outbox);
         } else {
             self.committer
                 .persist_records(&self.env, &records, &mut self.outbox);
         }
-    }
-
-    fn sign_statement(&mut self) -> JournalRecord {
-        self.outbox.record_statement_signed();
-        // A peer can show this node any number that its key has signed, even the greatest.
-        self.commits.sequence = self.commits.sequence.saturating_add(1);
-        self.restart_timer(Timer::StatementRepeat);
-        let statement = self.env.sign(Statement {
-            sequence: self.commits.sequence,
-            acks: self.lanes.iter().map(Lane::get_shown_ack).collect(),
-            votes: self
-                .agreement
-                .instances()
-                .iter()
-                .map(Instance::votes)
-                .collect(),
-        });
-        let is_withheld = |lane: &Lane| lane.get_shown_ack() != lane.own_ack();
-        self.commits.withheld_statement = self.lanes.iter().any(is_withheld).then(|| Statement {
-            acks: self.lanes.iter().map(Lane::own_ack).collect(),
-            ..statement.content().clone()
-        });
-        self.outbox
-            .send_after_commit(Recipient::All, PeerMessage::Statement(statement.clone()));
-        self.record_statement(statement.clone());
-        JournalRecord::Statement(statement)
-    }
-
-    /// The record must follow this node's signed statement in the journal.
-    fn build_withheld_record(&self) -> Option<JournalRecord> {
-        (self.commits.withheld_statement.clone()).map(JournalRecord::WithheldStatement)
     }
 
     fn build_checkpoint(&self) -> Vec<JournalRecord> {
@@ -141,7 +106,7 @@ impl Replica {
                     .cloned()
                     .map(JournalRecord::Statement),
             )
-            .chain(self.build_withheld_record())
+            .chain(self.signer.build_withheld_record())
             .chain(self.agreement.build_checkpoint())
             .collect()
     }
@@ -151,7 +116,7 @@ impl Replica {
         if self.committer.is_disk_stalled(self.env.uptime()) {
             self.timers.expire(Timer::Tick);
         }
-        if std::mem::take(&mut self.commits.ends_recovery) {
+        if std::mem::take(&mut self.recovery.is_checkpoint_in_flight) {
             self.recovery.is_awaiting_checkpoint = false;
         }
         self.committer.handle_durable(&self.env, &mut self.outbox);
@@ -159,7 +124,7 @@ impl Replica {
 
     fn get_proposal_pacing(&self) -> ProposalPacing {
         ProposalPacing {
-            has_unchecked_statements: !self.unchecked_statements.is_empty(),
+            has_unchecked_statements: self.inbox.has_unchecked(),
             master_interval: self.replacement.proposal_interval,
             sync_duration: self.committer.get_lasting_duration(),
         }

@@ -31,13 +31,10 @@ pub use block_sync::MAX_QUEUED_RANGE_COUNT;
 pub use inspection::{Inspection, TableSizes};
 pub use serve::MAX_BLOCK_FETCH_COUNT;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{
-    Committee, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest, SignedStatement,
-};
+use dimora_types::{Committee, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest};
 use dimora_watchdog::Watchdog;
 
 use crate::agreement::Agreement;
@@ -51,6 +48,7 @@ use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
+use crate::statements::{StatementInbox, StatementSigner};
 use crate::timers::{Timer, TimerTable};
 
 pub struct ReplicaOptions {
@@ -73,15 +71,14 @@ pub struct Replica {
     pub(crate) watchdog: Watchdog,
     pub(crate) replacement: Replacement,
     pub(crate) outbox: Outbox,
-    /// The newest statement of each peer that has sent one since the last group commit.
-    unchecked_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
+    inbox: StatementInbox,
     execution: Execution,
     admission: admission::AdmissionQueue,
     admission_window: admission_window::AdmissionWindow,
     congestion: congestion::CongestionMeter,
     resends: resends::Resends,
     pub(crate) committer: GroupCommitter,
-    commits: group_commit::CommitState,
+    signer: StatementSigner,
     announcements: progress::Announcements,
     recovery: recovery::Recovery,
     repair: repair::Repair,
@@ -263,7 +260,10 @@ impl Core for Replica {
                 self.advance();
                 continue;
             }
-            if self.is_master_awaiting_statements() {
+            if self
+                .inbox
+                .may_advance_master(&self.env, self.agreement.master(), &self.peers)
+            {
                 self.check_statements();
                 continue;
             }
@@ -274,7 +274,7 @@ impl Core for Replica {
                 break;
             }
             // A tick or a group commit is due, and both must see the peers' newest statements.
-            if !self.unchecked_statements.is_empty() {
+            if self.inbox.has_unchecked() {
                 self.check_statements();
             } else if self.poll_timer(Timer::Tick) {
                 self.handle_tick();

@@ -15,10 +15,10 @@ impl Replica {
         if !self.peers[from].has_fetch_budget(self.env.uptime()) {
             return Ok(());
         }
-        // The votes of an orphan statement may have been sent, so older ones bound no floor.
-        let withheld = self.commits.withheld_statement.as_ref();
-        let own_statement = (self.peers[self.env.node].statement().cloned())
-            .filter(|shown| withheld.is_none_or(|it| it.votes == shown.votes));
+        let own_statement = self
+            .signer
+            .find_current_statement(&self.env, &self.peers)
+            .cloned();
         let locks = self
             .agreement
             .instances()
@@ -105,7 +105,7 @@ impl Replica {
             recovery.current_key_sequence = recovery.current_key_sequence.max(sequence);
         }
         // The peer may have forgotten that statement by the next start.
-        if recovery.peer_sequence > self.commits.sequence && !recovery.has_lost_data {
+        if recovery.peer_sequence > self.signer.sequence() && !recovery.has_lost_data {
             recovery.has_lost_data = true;
             self.committer.request_checkpoint();
         }

@@ -89,7 +89,7 @@ impl Replica {
             self.resign();
         }
         // A recovery needs a number of group commits, so a tick without one costs the peer nothing.
-        let sequence = self.commits.sequence;
+        let sequence = self.signer.sequence();
         let has_signed =
             std::mem::replace(&mut self.announcements.tick_sequence, sequence) != sequence;
         let duration = self.env.config.tick_interval * u32::from(has_signed);

@@ -22,17 +22,6 @@ use crate::timers::Timer;
 /// How long the remaining peers may take to answer once 2f have.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(750);
 
-/// Sequence numbers follow the cluster's clock at this rate. No node signs statements that fast.
-const SEQUENCES_PER_MS: u64 = 1 << 10;
-
-/// More statements than a node signs between two checkpoints of a peer. A restarted peer has forgotten
-/// those, and the clock does not pass them if it was ahead at an earlier start.
-const FORGOTTEN_SEQUENCE_COUNT: u64 = 1 << 14;
-
-/// Ahead of the clock, two starts on lost disks can be shown the same number. Each adds the time modulo
-/// this period, so that they continue at different ones. That adds at most 16 s to the lead.
-const SEQUENCE_OFFSET_PERIOD_MS: u64 = 1 << 24;
-
 #[derive(Debug, Default)]
 pub struct Recovery {
     pub nonce: u128,
@@ -60,6 +49,7 @@ pub struct Recovery {
     /// Set from the passing of the floors until the checkpoint that holds them and a new statement is
     /// durable. A crash before that repeats the recovery, so the node must not yet count as voting.
     pub is_awaiting_checkpoint: bool,
+    pub is_checkpoint_in_flight: bool,
 }
 
 impl Recovery {
@@ -149,7 +139,7 @@ impl Replica {
             return;
         }
         recovery.is_probe_complete = true;
-        let (stored_sequence, peer_sequence) = (self.commits.sequence, recovery.peer_sequence);
+        let (stored_sequence, peer_sequence) = (self.signer.sequence(), recovery.peer_sequence);
         // An ack carries no proof, so it takes f+1 of them to show batches that the disk lacks.
         let ack_heights = recovery.acked_heights.values().copied();
         let acked_height =
@@ -165,7 +155,12 @@ impl Replica {
                 peer_sequence,
             });
         } else {
-            self.resume_statements();
+            self.signer.resume_statements(
+                &self.env,
+                self.recovery.current_key_sequence,
+                &self.peers,
+                &mut self.outbox,
+            );
         }
         self.committer.request_checkpoint();
     }
@@ -174,25 +169,5 @@ impl Replica {
         let lane_height = self.recovery.stored_lane_height;
         (!self.recovery.is_probe_complete)
             .then_some(JournalRecord::UnconfirmedStart { lane_height })
-    }
-
-    /// Schedules a statement, which shows the peers that this node has started with this disk.
-    /// Its sequence number passes those of lost statements, even ones that no peer has shown:
-    /// a peer that holds a higher one would ignore this node.
-    pub(super) fn resume_statements(&mut self) {
-        let known_sequence = self
-            .commits
-            .sequence
-            .max(self.recovery.current_key_sequence)
-            .saturating_add(FORGOTTEN_SEQUENCE_COUNT);
-        let attested_time = self.peers.read_clocks(&self.env).get_attested_time();
-        let time_ms = attested_time.unwrap_or(self.env.now.wall).0;
-        let clock_sequence = time_ms.saturating_mul(SEQUENCES_PER_MS).min(u64::MAX / 2);
-        self.commits.sequence = if known_sequence <= clock_sequence {
-            clock_sequence
-        } else {
-            known_sequence.saturating_add(time_ms % SEQUENCE_OFFSET_PERIOD_MS)
-        };
-        self.outbox.request_statement();
     }
 }

@@ -6,8 +6,7 @@ use dimora_types::{Cut, DecodeError, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
 use super::{
-    Replica, ReplicaOptions, admission, block_sync, forwarding, group_commit, progress, recovery,
-    repair, resends,
+    Replica, ReplicaOptions, admission, block_sync, forwarding, progress, recovery, repair, resends,
 };
 use crate::agreement::Agreement;
 use crate::api::Now;
@@ -19,6 +18,7 @@ use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
+use crate::statements::{StatementInbox, StatementSigner};
 use crate::timers::TimerTable;
 
 impl Replica {
@@ -53,9 +53,7 @@ impl Replica {
         let node_count = committee.node_count();
         let own = (records.iter().rev()).find_map(|record| record.get_own_statement(node));
         let shown = peers[node].statement().map(|it| it.content());
-        let mut commits = group_commit::CommitState::default();
-        commits.sequence = own.map_or(0, |it| it.sequence);
-        commits.withheld_statement = own.filter(|_| own != shown).cloned();
+        let signer = StatementSigner::new(own, shown);
         let (tip, cut) = match &recovered.last_proposal {
             Some(proposal) => (proposal.tip(), proposal.cut.clone()),
             None => (Tip::GENESIS, Cut::genesis(node_count)),
@@ -83,13 +81,13 @@ impl Replica {
             ),
             replacement: Replacement::new(&committee),
             outbox: Outbox::default(),
-            unchecked_statements: Default::default(),
+            inbox: StatementInbox::default(),
             execution: Execution::new(&env, recovered.last_proposal.as_deref()),
             admission: admission::AdmissionQueue::default(),
             admission_window: Default::default(),
             congestion: Default::default(),
             resends: resends::Resends::new(node_count),
-            commits,
+            signer,
             committer: GroupCommitter::new(tip.height),
             announcements: progress::Announcements::default(),
             recovery: recovery::Recovery::new(nonce, recovered.is_damaged, own.is_some()),

@@ -1,0 +1,8 @@
+//! Statements, which carry all of a node's acks and votes: the peers' on their way in, and this node's
+//! on their way out.
+
+mod inbox;
+mod signer;
+
+pub use inbox::StatementInbox;
+pub use signer::StatementSigner;
