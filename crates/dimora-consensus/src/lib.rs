@@ -11,17 +11,16 @@ mod chain;
 mod config;
 mod environment;
 mod execution;
-mod flow_control;
 mod group_commit;
 mod journal;
 mod lanes;
 mod notice;
 mod outbox;
 mod peers;
-mod repair_timer;
 mod replacement;
 mod replica;
 mod statements;
+mod sync;
 mod tally;
 #[cfg(test)]
 mod testing;
@@ -30,6 +29,5 @@ mod timers;
 pub use api::*;
 pub use config::*;
 pub use journal::JournalRecord;
-pub use replica::{
-    Inspection, MAX_BLOCK_FETCH_COUNT, MAX_QUEUED_RANGE_COUNT, Replica, ReplicaOptions, TableSizes,
-};
+pub use replica::{Inspection, Replica, ReplicaOptions, TableSizes};
+pub use sync::{MAX_BLOCK_FETCH_COUNT, MAX_QUEUED_RANGE_COUNT};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    BlockCertificate, Committee, Height, ProposalCertificate, SignedProposal, admit_certificate,
-    admit_proposal,
+    BlockCertificate, Committee, Height, ProposalCertificate, SignedProposal, Tip,
+    admit_certificate, admit_proposal,
 };
 
 use super::Execution;
@@ -139,5 +139,14 @@ impl Execution {
             return true;
         }
         false
+    }
+
+    /// Returns the master proposal at `tip`, if it is in memory.
+    pub fn find_master_proposal<'a>(
+        &'a self,
+        tip: Tip,
+        agreement: &'a Agreement,
+    ) -> Option<&'a Arc<SignedProposal>> {
+        (agreement.master().proposals().find(tip)).or_else(|| self.delivery.find_proposal(tip))
     }
 }

@@ -8,7 +8,7 @@ mod link_queues;
 mod peer;
 mod processes;
 
-use std::ops::{Index, IndexMut};
+use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,10 +50,6 @@ impl Peers {
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> + Clone {
         let peers = self.peers.iter().enumerate();
         peers.map(|(index, peer)| (NodeId(index as u8), peer))
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
-        self.peers.iter_mut()
     }
 
     pub fn get_statements(&self) -> impl Iterator<Item = &Arc<SignedStatement>> {
@@ -151,11 +147,5 @@ impl Index<NodeId> for Peers {
 
     fn index(&self, node: NodeId) -> &Peer {
         &self.peers[node.index()]
-    }
-}
-
-impl IndexMut<NodeId> for Peers {
-    fn index_mut(&mut self, node: NodeId) -> &mut Peer {
-        &mut self.peers[node.index()]
     }
 }

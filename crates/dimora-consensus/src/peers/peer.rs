@@ -11,21 +11,12 @@ use super::link_queues::{LongMinimum, ShortMinimum};
 use super::processes::PeerProcesses;
 use crate::api::Now;
 use crate::budget::Budget;
-use crate::flow_control::FlowControl;
 
 /// A peer is responsive for this long after it has announced its progress.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The greatest age of an echo that explains a difference between two clocks.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(10);
-
-/// The rate and the burst at which one peer's fetches are answered from memory.
-const FETCH_BYTES_PER_S: f64 = 16e6;
-const FETCH_BURST_BYTES: f64 = 8e6;
-
-/// The least mean time between two ends of answers to one peer, and the burst. A correct peer asks less often.
-const END_OF_ANSWER_INTERVAL: Duration = Duration::from_millis(2);
-const END_OF_ANSWER_BURST: Duration = Duration::from_millis(200);
 
 /// A peer gets frequent empty batches for this long, and then for one part in `HEARTBEAT_DIVISOR`
 /// of the time. A recovery needs about 15 s of them.
@@ -39,15 +30,14 @@ pub struct Peer {
     /// The newest announcement, and the uptime at which it arrived.
     progress: Option<(Arc<Progress>, Duration)>,
     pub(super) invalid_message_count: u64,
-    pub flow_control: FlowControl,
+
     processes: PeerProcesses,
     /// The age of the echo in each announcement.
     pub(super) round_trip: ShortMinimum,
     pub(super) long_term_round_trip: LongMinimum,
     /// The duration of the node's group commits.
     pub(super) sync: ShortMinimum,
-    fetch_budget: Budget,
-    end_of_answer_budget: Budget,
+
     heartbeat_budget: Budget,
 }
 
@@ -149,24 +139,5 @@ impl Peer {
             .echoed_uptimes_ms
             .get(own_node.index())?;
         uptime.checked_sub(Duration::from_millis(*echoed_ms))
-    }
-
-    pub fn has_fetch_budget(&self, uptime: Duration) -> bool {
-        let burst = Duration::from_secs_f64(FETCH_BURST_BYTES / FETCH_BYTES_PER_S);
-        self.fetch_budget.has_room(burst, uptime)
-    }
-
-    /// Returns true, and charges the budget, if the peer may be sent the end of an answer.
-    pub fn grant_end_of_answer(&mut self, uptime: Duration) -> bool {
-        (self.end_of_answer_budget).try_charge_cost(
-            END_OF_ANSWER_INTERVAL,
-            END_OF_ANSWER_BURST,
-            uptime,
-        )
-    }
-
-    pub fn charge_fetch_budget(&mut self, byte_count: usize, uptime: Duration) {
-        let cost = Duration::from_secs_f64(byte_count as f64 / FETCH_BYTES_PER_S);
-        self.fetch_budget.charge_cost(cost, uptime);
     }
 }

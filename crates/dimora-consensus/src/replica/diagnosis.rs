@@ -114,7 +114,8 @@ impl Replica {
         let pruned_count = (self.peers.get_responsive(self.env.uptime()))
             .filter(|(_, progress)| progress.first_block_height > next_height)
             .count();
-        (pruned_count >= self.env.committee.weak_quorum() && self.block_sync.has_received_nothing())
-            .then_some(next_height)
+        (pruned_count >= self.env.committee.weak_quorum()
+            && self.synchronizer.block_sync().has_received_nothing())
+        .then_some(next_height)
     }
 }

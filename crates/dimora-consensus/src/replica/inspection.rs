@@ -97,7 +97,6 @@ impl Replica {
 
     /// Returns the master proposal at `tip`, if it is in memory.
     pub fn find_master_proposal(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {
-        (self.master().proposals().find(tip))
-            .or_else(|| self.execution.delivery().find_proposal(tip))
+        self.execution.find_master_proposal(tip, &self.agreement)
     }
 }

@@ -5,7 +5,9 @@ use dimora_types::{NodeId, PeerMessage, Phase};
 use super::Replica;
 use crate::environment::MessageResult;
 use crate::notice::Notice;
+use crate::sync::LocalState;
 use dimora_types::CutCertificate;
+use dimora_types::Fetch;
 use dimora_types::{BlockCertificate, SignedProposal};
 use dimora_types::{ProposalCertificate, Signed, ViewChange};
 use std::sync::Arc;
@@ -18,7 +20,12 @@ impl Replica {
         let result = match message {
             PeerMessage::Batch(batch) => self
                 .lanes
-                .handle_batch(&self.env, from, batch, self.block_sync.is_far_behind)
+                .handle_batch(
+                    &self.env,
+                    from,
+                    batch,
+                    self.synchronizer.block_sync().is_far_behind(),
+                )
                 .map(|notices| self.dispatch(notices)),
             PeerMessage::Statement(statement) => self.handle_statement(from, statement),
             PeerMessage::Proposal(proposal) => self
@@ -61,7 +68,7 @@ impl Replica {
             } => self.handle_block(&proposal, certificate),
             PeerMessage::Fetch(fetch) => self.handle_fetch(from, fetch),
             PeerMessage::EndOfAnswer(id) => {
-                (self.peers[from].flow_control).close_fetch(id, self.env.uptime());
+                self.synchronizer.handle_end_of_answer(&self.env, from, id);
                 Ok(())
             }
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
@@ -130,7 +137,10 @@ impl Replica {
         certificate: Option<Arc<BlockCertificate>>,
     ) -> MessageResult {
         self.agreement.extend_base_ancestry(proposal);
-        let max_height = self.get_max_attested_height();
+        let max_height = self
+            .synchronizer
+            .block_sync()
+            .get_max_attested_height(self.execution.delivery());
         if let Some(proof) =
             self.execution
                 .admit_block(&self.env, proposal, certificate, max_height, &self.peers)?
@@ -145,5 +155,26 @@ impl Replica {
             self.dispatch(notices);
         }
         Ok(())
+    }
+
+    pub(crate) fn handle_fetch(&mut self, from: NodeId, fetch: Fetch) -> MessageResult {
+        let local = LocalState {
+            env: &self.env,
+            peers: &self.peers,
+            lanes: &self.lanes,
+            agreement: &self.agreement,
+            execution: &self.execution,
+        };
+        self.server
+            .handle_fetch(local, from, fetch, &self.committer, &mut self.outbox)
+    }
+
+    pub(super) fn serve_messages(
+        &mut self,
+        peer: NodeId,
+        messages: impl IntoIterator<Item = PeerMessage>,
+    ) {
+        self.server
+            .serve_messages(&self.env, peer, messages, &self.committer, &mut self.outbox);
     }
 }

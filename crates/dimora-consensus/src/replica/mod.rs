@@ -6,11 +6,9 @@
 
 mod admission;
 mod admission_window;
-mod block_sync;
 mod congestion;
 mod diagnosis;
 mod floors;
-mod forwarding;
 mod group_commit;
 mod inspection;
 mod key_lease;
@@ -18,18 +16,12 @@ mod messages;
 mod notices;
 mod probe;
 mod progress;
-mod proposal_search;
 mod recovery;
-mod repair;
 mod resends;
 mod restore;
-mod serve;
 mod statements;
-mod tip_search;
 
-pub use block_sync::MAX_QUEUED_RANGE_COUNT;
 pub use inspection::{Inspection, TableSizes};
-pub use serve::MAX_BLOCK_FETCH_COUNT;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +41,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
 use crate::statements::{StatementInbox, StatementSigner};
+use crate::sync::{FetchServer, Forwarder, LocalState, Synchronizer};
 use crate::timers::{Timer, TimerTable};
 
 pub struct ReplicaOptions {
@@ -81,9 +74,9 @@ pub struct Replica {
     signer: StatementSigner,
     announcements: progress::Announcements,
     recovery: recovery::Recovery,
-    repair: repair::Repair,
-    forwarding: forwarding::Forwarding,
-    block_sync: block_sync::BlockSync,
+    synchronizer: Synchronizer,
+    server: FetchServer,
+    forwarder: Forwarder,
     diagnosis: diagnosis::Diagnosis,
 
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
@@ -174,7 +167,14 @@ impl Replica {
             .assign_verification(&self.env, master_primary, &self.peers);
         self.pace_acks();
         self.release_held_resends();
-        self.sync_blocks();
+        let local = LocalState {
+            env: &self.env,
+            peers: &self.peers,
+            lanes: &self.lanes,
+            agreement: &self.agreement,
+            execution: &self.execution,
+        };
+        self.synchronizer.fetch_blocks(local, &mut self.outbox);
         if self.timers.is_expired(Timer::LogCheck, self.env.uptime())
             && self.execution.request_log_check(
                 &self.env,
@@ -183,10 +183,17 @@ impl Replica {
                 &mut self.outbox,
             )
         {
-            self.restart_timer(Timer::LogCheck);
+            self.timers
+                .restart(Timer::LogCheck, &self.env.config, self.env.uptime());
         }
-        self.repair_gaps();
-        self.forward_certificates();
+        self.synchronizer.repair_gaps(local, &mut self.outbox);
+        if self
+            .timers
+            .poll_expiry(Timer::Forwarding, &self.env.config, self.env.uptime())
+        {
+            let certificate = self.forwarder.poll_certificate(local);
+            self.serve_messages(self.master().primary(), certificate);
+        }
         self.monitor_primaries();
         self.resign_if_proposal_is_stale();
         self.update_diagnosis();
@@ -229,7 +236,7 @@ impl Core for Replica {
                 self.execution.handle_executed(
                     &self.env,
                     header,
-                    self.block_sync.is_active(),
+                    self.synchronizer.block_sync().is_active(),
                     &self.peers,
                     &mut self.outbox,
                 );

@@ -1,7 +1,7 @@
 //! Routes each notice to the components that it concerns.
 
 use super::Replica;
-use super::repair::STREAM_TIMEOUT;
+
 use crate::notice::{Notice, Notices};
 
 impl Replica {
@@ -27,9 +27,12 @@ impl Replica {
                     payees,
                 );
             }
-            Notice::BatchDiscarded { from, batch } => self.charge_discarded_batch(from, &batch),
+            Notice::BatchDiscarded { from, batch } => {
+                self.synchronizer
+                    .record_discarded_batch(&self.env, from, &batch, &self.lanes)
+            }
             Notice::LaneStreaming(owner) => {
-                self.repair.streaming_until[owner.index()] = self.env.uptime() + STREAM_TIMEOUT;
+                self.synchronizer.record_streaming(&self.env, owner);
             }
             Notice::LanesCertified => {
                 let own_height = self.lanes.own(&self.env).certified().height;

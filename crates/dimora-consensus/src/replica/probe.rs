@@ -12,7 +12,7 @@ use crate::lanes::build_cut_certificate;
 
 impl Replica {
     pub(super) fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {
-        if !self.peers[from].has_fetch_budget(self.env.uptime()) {
+        if !self.server.has_budget(&self.env, from) {
             return Ok(());
         }
         let own_statement = self

@@ -11,7 +11,7 @@ use super::Replica;
 use crate::agreement::Instance;
 use crate::api::{Event, Now, Recipient};
 use crate::environment::MessageResult;
-use crate::flow_control::FlowControl;
+
 use crate::peers::Peers;
 use crate::timers::Timer;
 
@@ -26,7 +26,7 @@ impl Replica {
     pub(super) fn handle_link(&mut self, peer: NodeId, is_connected: bool) {
         if peer != self.env.node && peer.index() < self.env.committee.node_count() {
             self.peers.set_connected(peer, is_connected);
-            self.peers[peer].flow_control = FlowControl::default();
+            self.synchronizer.handle_link_change(peer);
         }
     }
 
@@ -59,8 +59,8 @@ impl Replica {
 
     pub(super) fn update_role(&mut self) {
         let uptime = self.env.uptime();
-        let is_behind =
-            self.block_sync.is_far_behind || self.committer.is_disk_stalled(self.env.uptime());
+        let is_behind = self.synchronizer.block_sync().is_far_behind()
+            || self.committer.is_disk_stalled(self.env.uptime());
         let role = self.recovery.get_role().unwrap_or(if is_behind {
             Role::CatchingUp
         } else {
@@ -82,7 +82,7 @@ impl Replica {
         // It proposes nothing from now on, so a primary whose execution lags would be replaced (P4).
         // Peers that are about as far behind would only pass the role on.
         if (previous_role, role) == (Role::Voting, Role::CatchingUp)
-            && self.block_sync.is_far_behind
+            && self.synchronizer.block_sync().is_far_behind()
             && self.execution.is_busy(&self.env, &self.lanes)
             && self.is_quorum_ahead()
         {

@@ -5,9 +5,7 @@ use std::time::Duration;
 use dimora_types::{Cut, DecodeError, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
-use super::{
-    Replica, ReplicaOptions, admission, block_sync, forwarding, progress, recovery, repair, resends,
-};
+use super::{Replica, ReplicaOptions, admission, progress, recovery, resends};
 use crate::agreement::Agreement;
 use crate::api::Now;
 use crate::environment::Environment;
@@ -19,6 +17,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
 use crate::statements::{StatementInbox, StatementSigner};
+use crate::sync::{FetchServer, Forwarder, Synchronizer};
 use crate::timers::TimerTable;
 
 impl Replica {
@@ -91,9 +90,9 @@ impl Replica {
             committer: GroupCommitter::new(tip.height),
             announcements: progress::Announcements::default(),
             recovery: recovery::Recovery::new(nonce, recovered.is_damaged, own.is_some()),
-            repair: repair::Repair::new(&committee, node),
-            forwarding: forwarding::Forwarding::new(&committee, node),
-            block_sync: block_sync::BlockSync::new(node_count),
+            synchronizer: Synchronizer::new(&env),
+            server: FetchServer::new(&env),
+            forwarder: Forwarder::new(&env),
             diagnosis: Default::default(),
             timers: TimerTable::new(&config),
             needs_advance: true,

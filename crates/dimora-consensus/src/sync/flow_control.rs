@@ -3,9 +3,13 @@
 //! Answers share a connection with the peer's own large batches. On a slow link they would delay
 //! those, which prompts more fetches, until the link carries nothing but stale copies.
 
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use dimora_types::{BatchFilter, Fetch, FetchId, Height, Tip};
+use dimora_types::{BatchFilter, Fetch, FetchId, Height, NodeId, PeerMessage, Tip};
+
+use crate::api::Recipient;
+use crate::outbox::Outbox;
 
 /// After this long the end of an answer is requested again. A late answer cannot be told from a lost
 /// one, and a new fetch would lengthen the queue that makes it late.
@@ -35,7 +39,7 @@ pub struct FlowControl {
     block_fetch: Option<OpenFetch>,
     is_fast: bool,
     /// The uptime since which the longest-waiting timer has had to skip the peer, as of this tick.
-    pub first_skipped_at: Duration,
+    first_skipped_at: Duration,
 }
 
 impl FlowControl {
@@ -88,6 +92,11 @@ impl FlowControl {
         })
     }
 
+    /// Notes that a timer has had to skip the peer since `skipped_at`.
+    pub fn record_skip(&mut self, skipped_at: Duration) {
+        self.first_skipped_at = self.first_skipped_at.min(skipped_at);
+    }
+
     /// Returns true if a timer that has waited for the peer since `skipped_at` may ask it now.
     pub fn permits_chain_fetch(&self, skipped_at: Duration, uptime: Duration) -> bool {
         let has_room = (self.chain_fetch).is_none_or(|it| self.is_fast && it.sent_at == uptime);
@@ -137,4 +146,39 @@ mod tests {
         assert!(!flow_control.permits_chain_fetch(Duration::ZERO, uptime));
         assert!(flow_control.is_awaiting_blocks());
     }
+}
+
+/// One [`FlowControl`] per node.
+#[derive(Debug)]
+pub struct FlowControls(Vec<FlowControl>);
+
+impl FlowControls {
+    pub fn new(node_count: usize) -> Self {
+        Self((0..node_count).map(|_| FlowControl::default()).collect())
+    }
+
+    /// Forgets the skips of earlier ticks.
+    pub fn clear_skips(&mut self, uptime: Duration) {
+        for flow_control in &mut self.0 {
+            flow_control.first_skipped_at = uptime;
+        }
+    }
+}
+
+impl Index<NodeId> for FlowControls {
+    type Output = FlowControl;
+
+    fn index(&self, node: NodeId) -> &FlowControl {
+        &self.0[node.index()]
+    }
+}
+
+impl IndexMut<NodeId> for FlowControls {
+    fn index_mut(&mut self, node: NodeId) -> &mut FlowControl {
+        &mut self.0[node.index()]
+    }
+}
+
+pub fn send_fetch(peer: NodeId, fetch: Fetch, outbox: &mut Outbox) {
+    outbox.send_now(Recipient::Node(peer), PeerMessage::Fetch(fetch));
 }

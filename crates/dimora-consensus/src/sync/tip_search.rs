@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use dimora_types::{Fetch, Height, MAX_FETCHED_TIP_COUNT, NodeId};
 
-use super::Replica;
-use crate::repair_timer::RETRY_INTERVAL;
+use super::flow_control::send_fetch;
+use super::local_state::LocalState;
+use super::repair_timer::RETRY_INTERVAL;
+use crate::agreement::Instance;
+use crate::outbox::Outbox;
 
 #[derive(Clone, Copy, Debug)]
-pub struct TipFetch {
+struct TipFetch {
     /// The search lasts until every tip up to this proposal is proven. If a partial answer ended it,
     /// the primary could prove one tip per fetch, and no other node would be asked.
     last_height: Height,
@@ -41,62 +44,62 @@ fn select_tips(tips: &[(NodeId, Height)], lane_window: Height) -> Vec<(NodeId, H
     selected.take(MAX_FETCHED_TIP_COUNT).copied().collect()
 }
 
-impl Replica {
-    pub(super) fn fetch_proposal_certificates(&mut self) {
-        for index in 0..self.agreement.instances().len() {
-            for (peer, last_height) in self.poll_tip_sources(index) {
-                let instance = &self.agreement.instances()[index];
-                let height = instance.accepted_height();
-                let tips = instance.list_unproven_tips(height, last_height, &self.lanes);
-                let tips: Vec<_> = tips.map(|(lane, tip)| (lane, tip.height)).collect();
-                let tips = select_tips(&tips, self.env.config.lane_window);
-                if !tips.is_empty() {
-                    self.send_fetch(peer, Fetch::Tips(tips));
-                }
+/// The search of one instance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TipSearch(Option<TipFetch>);
+
+impl TipSearch {
+    pub fn fetch_unproven_tips(
+        &mut self,
+        local: LocalState,
+        instance: &Instance,
+        outbox: &mut Outbox,
+    ) {
+        for (peer, last_height) in self.poll_sources(local, instance) {
+            let tips =
+                instance.list_unproven_tips(instance.accepted_height(), last_height, local.lanes);
+            let tips: Vec<_> = tips.map(|(lane, tip)| (lane, tip.height)).collect();
+            let tips = select_tips(&tips, local.env.config.lane_window);
+            if !tips.is_empty() {
+                send_fetch(peer, Fetch::Tips(tips), outbox);
             }
         }
     }
 
     /// Returns the nodes to ask now, each with the last proposal that it should be able to prove.
-    fn poll_tip_sources(&mut self, index: usize) -> BTreeMap<NodeId, Height> {
-        let (instance, uptime) = (&self.agreement.instances()[index], self.env.uptime());
-        let (accepted_height, allowance) = (
-            instance.accepted_height(),
-            self.peers.queues().get_allowance(),
-        );
+    fn poll_sources(&mut self, local: LocalState, instance: &Instance) -> BTreeMap<NodeId, Height> {
+        let uptime = local.env.uptime();
+        let allowance = local.peers.queues().get_allowance();
         let is_unproven = |last_height| {
-            let mut tips = instance.list_unproven_tips(accepted_height, last_height, &self.lanes);
+            let mut tips =
+                instance.list_unproven_tips(instance.accepted_height(), last_height, local.lanes);
             tips.next().is_some()
         };
-        let state = &mut self.repair.tip_fetches[index];
-        state.take_if(|fetch| !is_unproven(fetch.last_height));
+        self.0.take_if(|fetch| !is_unproven(fetch.last_height));
         let mut sources = BTreeMap::new();
-        let Some(last_height) =
-            (instance.get_progress().proposed_height).filter(|it| is_unproven(*it))
-        else {
+        let proposed_height = instance.get_progress().proposed_height;
+        let Some(last_height) = proposed_height.filter(|height| is_unproven(*height)) else {
             return sources;
         };
-        let fetch = state.get_or_insert(TipFetch {
+        let fetch = self.0.get_or_insert(TipFetch {
             last_height,
-            next_fetch_at: uptime + self.env.config.tick_interval + allowance,
+            next_fetch_at: uptime + local.env.config.tick_interval + allowance,
             has_asked_primary: false,
         });
         if uptime < fetch.next_fetch_at {
             return sources;
         }
         if fetch.has_asked_primary {
-            let claims = self
-                .peers
-                .get_responsive(uptime)
-                .filter_map(|(node, progress)| {
-                    let theirs = &progress.instances[index];
-                    (theirs.view == instance.view()).then_some((node, theirs.accepted_height))
-                });
-            sources.extend(claims);
+            for (node, progress) in local.peers.get_responsive(uptime) {
+                let announced = &progress.instances[instance.id().index()];
+                if announced.view == instance.view() {
+                    sources.insert(node, announced.accepted_height);
+                }
+            }
         }
         sources.insert(instance.primary(), last_height);
-        (fetch.next_fetch_at, fetch.has_asked_primary) =
-            (uptime + RETRY_INTERVAL + allowance, true);
+        fetch.next_fetch_at = uptime + RETRY_INTERVAL + allowance;
+        fetch.has_asked_primary = true;
         sources
     }
 }

@@ -1,0 +1,216 @@
+//! Catch-up: fetches ranges of blocks from the disks of several peers at once.
+//!
+//! Every block is checked against a certificate or a committed child before it is used, so a hostile
+//! peer can only be slow. A range that times out goes to another peer.
+
+mod proposal_search;
+mod ranges;
+mod sources;
+mod stall;
+
+use std::time::Duration;
+
+use dimora_types::{Height, InstanceId, Progress};
+
+use super::flow_control::FlowControls;
+use super::local_state::LocalState;
+use crate::execution::Delivery;
+use crate::outbox::Outbox;
+use crate::tally::find_nth_highest;
+use proposal_search::{MAX_ATTESTED_DISTANCE, ProposalSearch};
+pub use sources::MAX_QUEUED_RANGE_COUNT;
+use sources::{BlockSources, RANGE_TIMEOUT};
+use stall::Stall;
+
+/// Ranges are fetched in parallel when f+1 peers are this many blocks ahead. Smaller gaps are filled
+/// from the peers' memory.
+const START_DISTANCE: Height = 64;
+
+/// The state of the wait for the oldest range, or without one for the next block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    Ended,
+    Continuing,
+    TimedOut,
+}
+
+#[derive(Debug)]
+pub struct BlockSync {
+    sources: BlockSources,
+    search: ProposalSearch,
+    stall: Stall,
+    /// The height of the last block when the current timeout began, and the uptime then.
+    waiting_height: Height,
+    waiting_since: Duration,
+    /// The block height that f+1 peers claim.
+    target_height: Height,
+    is_far_behind: bool,
+}
+
+impl BlockSync {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            sources: BlockSources::new(node_count),
+            search: ProposalSearch::default(),
+            stall: Stall::new(node_count),
+            waiting_height: 0,
+            waiting_since: Duration::ZERO,
+            target_height: 0,
+            is_far_behind: false,
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.sources.get_oldest_range().is_some() || self.search.get_lookahead_source().is_some()
+    }
+
+    /// Returns true while the node is more than two windows behind. It then neither acks nor votes. One
+    /// window would not do: one certificate can commit that much, and must not stop a correct node (W8).
+    pub fn is_far_behind(&self) -> bool {
+        self.is_far_behind
+    }
+
+    /// Returns true if the next block has timed out once per node, and none of its data has arrived meanwhile.
+    pub fn has_received_nothing(&self) -> bool {
+        self.stall.has_received_nothing()
+    }
+
+    /// Returns the greatest height at which replies prove a block. A forged block above the true ones would
+    /// keep the node from voting, and no commit would ever contradict it.
+    pub fn get_max_attested_height(&self, delivery: &Delivery) -> Height {
+        let near_height = delivery.height() + MAX_ATTESTED_DISTANCE;
+        if self.stall.has_asked_every_peer() {
+            near_height.max(self.target_height)
+        } else {
+            near_height
+        }
+    }
+
+    pub(super) fn fetch_blocks(
+        &mut self,
+        local: LocalState,
+        flow_controls: &mut FlowControls,
+        outbox: &mut Outbox,
+    ) {
+        let delivery = local.delivery();
+        let height = delivery.height();
+        let window = local.env.config.proposal_window;
+        self.target_height = find_target_height(local);
+        self.is_far_behind =
+            self.target_height.max(delivery.committed_height()) > height + 2 * window;
+
+        let needs_ranges = self.target_height > height + START_DISTANCE.min(window);
+        let needs_proposals =
+            needs_ranges && ranges::is_before_revocation(local) && delivery.is_missing(height + 1);
+        let has_near_gap = needs_proposals && delivery.has_near_gap();
+        self.search.expire_lookahead(height, needs_proposals);
+
+        let wait = self.update_wait(local);
+        if wait == Wait::TimedOut {
+            self.handle_timeout(local, has_near_gap, flow_controls, outbox);
+        } else {
+            let is_stalled = wait == Wait::Continuing && self.stall.timeout_count() > 1;
+            self.search.walk_proposals(
+                local,
+                is_stalled || has_near_gap,
+                &mut self.sources,
+                flow_controls,
+                outbox,
+            );
+        }
+        if needs_proposals && !has_near_gap {
+            self.search
+                .fetch_next_proposals(local, &self.sources, flow_controls, outbox);
+        }
+        if needs_ranges {
+            ranges::request_ranges(
+                local,
+                self.target_height,
+                &mut self.sources,
+                flow_controls,
+                outbox,
+            );
+        }
+    }
+
+    /// Charges this tick to the source that the node is waiting for, and checks its timeout.
+    fn update_wait(&mut self, local: LocalState) -> Wait {
+        let uptime = local.env.uptime();
+        let height = local.delivery().height();
+        let is_behind =
+            (local.peers.get_responsive(uptime)).any(|(_, it)| it.block_height > height);
+        let is_waiting = is_behind && !local.execution.is_busy(local.env, local.lanes);
+        let oldest_range = self.sources.get_oldest_range();
+        let lookahead_source = self
+            .search
+            .get_lookahead_source()
+            .filter(|_| self.stall.timeout_count() == 0);
+        let awaited_source = oldest_range.map(|range| range.source).or(lookahead_source);
+        if !is_behind {
+            self.sources.forget_waits();
+        } else if is_waiting && let Some(peer) = awaited_source {
+            self.sources
+                .charge_wait(peer, local.env.config.tick_interval);
+        }
+
+        let has_new_block = self.waiting_height < height;
+        let has_advanced = oldest_range.map_or(has_new_block, |range| range.last_height <= height);
+        self.sources.remove_ranges(height);
+        if has_new_block {
+            self.stall.reset();
+        }
+        let wait = if has_advanced || !is_waiting {
+            Wait::Ended
+        } else if uptime >= self.waiting_since + RANGE_TIMEOUT {
+            Wait::TimedOut
+        } else {
+            return Wait::Continuing;
+        };
+        self.waiting_height = height;
+        self.waiting_since = uptime;
+        if wait == Wait::TimedOut
+            && let Some(peer) = awaited_source
+        {
+            self.sources.charge_timeout(peer);
+        }
+        wait
+    }
+
+    fn handle_timeout(
+        &mut self,
+        local: LocalState,
+        has_near_gap: bool,
+        flow_controls: &mut FlowControls,
+        outbox: &mut Outbox,
+    ) {
+        let earlier_timeout_count = self.stall.timeout_count();
+        self.stall.record_timeout(local);
+        // The searches come first, because the retry may occupy the only idle peer.
+        let max_height = self.get_max_attested_height(local.delivery());
+        proposal_search::search_certificate(
+            local,
+            earlier_timeout_count,
+            max_height,
+            &self.sources,
+            flow_controls,
+            outbox,
+        );
+        let is_stalled = earlier_timeout_count > 0 || has_near_gap;
+        self.search
+            .walk_proposals(local, is_stalled, &mut self.sources, flow_controls, outbox);
+        ranges::retry_oldest_range(local, &mut self.sources, flow_controls, outbox);
+    }
+}
+
+fn find_target_height(local: LocalState) -> Height {
+    let announcements = local.peers.get_responsive(local.env.uptime());
+    let claims = announcements.map(|(_, progress)| get_voted_height(progress));
+    find_nth_highest(claims, local.env.committee.weak_quorum()).unwrap_or(0)
+}
+
+/// Returns a peer's block height as far as the master's votes reach. A correct peer that has missed a
+/// revocation may hold forged blocks above that, and with f hostile claims they would stop all voting.
+fn get_voted_height(progress: &Progress) -> Height {
+    let master = &progress.instances[InstanceId::MASTER.index()];
+    (progress.block_height).min(master.committed_height.max(master.accepted_height))
+}

@@ -1,0 +1,22 @@
+//! The read-only view from which this module learns what the node holds and lacks.
+
+use crate::agreement::Agreement;
+use crate::environment::Environment;
+use crate::execution::{Delivery, Execution};
+use crate::lanes::Lanes;
+use crate::peers::Peers;
+
+#[derive(Clone, Copy)]
+pub struct LocalState<'a> {
+    pub env: &'a Environment,
+    pub peers: &'a Peers,
+    pub lanes: &'a Lanes,
+    pub agreement: &'a Agreement,
+    pub execution: &'a Execution,
+}
+
+impl<'a> LocalState<'a> {
+    pub fn delivery(self) -> &'a Delivery {
+        self.execution.delivery()
+    }
+}

@@ -1,0 +1,102 @@
+//! Makes whatever one correct node holds reach all (I2).
+//!
+//! [`Synchronizer`] fetches what this node lacks, [`FetchServer`] answers the peers' fetches, and
+//! [`Forwarder`] sends the master's primary the certificates that it lacks. They only read the other
+//! components: an answer arrives as an ordinary message, and is checked like any other.
+
+mod answers;
+mod batch_repair;
+mod block_sync;
+mod flow_control;
+mod forwarding;
+mod local_state;
+mod repair;
+mod repair_timer;
+mod server;
+mod tip_search;
+
+use dimora_types::{FetchId, NodeId, SignedBatch};
+
+use crate::environment::Environment;
+use crate::lanes::Lane;
+use crate::outbox::Outbox;
+use block_sync::BlockSync;
+pub use block_sync::MAX_QUEUED_RANGE_COUNT;
+use flow_control::{FlowControl, FlowControls, send_fetch};
+pub use forwarding::Forwarder;
+pub use local_state::LocalState;
+use repair::Repair;
+pub use server::{FetchServer, MAX_BLOCK_FETCH_COUNT};
+
+#[derive(Debug)]
+pub struct Synchronizer {
+    /// Fills small gaps from the peers' memory.
+    repair: Repair,
+    /// Fetches ranges of blocks from their disks.
+    block_sync: BlockSync,
+    flow_controls: FlowControls,
+}
+
+impl Synchronizer {
+    pub fn new(env: &Environment) -> Self {
+        let node_count = env.committee.node_count();
+        Self {
+            repair: Repair::new(env),
+            block_sync: BlockSync::new(node_count),
+            flow_controls: FlowControls::new(node_count),
+        }
+    }
+
+    pub fn block_sync(&self) -> &BlockSync {
+        &self.block_sync
+    }
+
+    /// Call it at each tick.
+    pub fn fetch_blocks(&mut self, local: LocalState, outbox: &mut Outbox) {
+        self.block_sync
+            .fetch_blocks(local, &mut self.flow_controls, outbox);
+    }
+
+    /// Call it at each tick, after [`Self::fetch_blocks`].
+    pub fn repair_gaps(&mut self, local: LocalState, outbox: &mut Outbox) {
+        let uptime = local.env.uptime();
+        for (peer, _) in local.peers.get_responsive(uptime) {
+            if let Some(fetch) = self.flow_controls[peer].poll_overdue_fetch(uptime) {
+                send_fetch(peer, fetch, outbox);
+            }
+        }
+        self.repair
+            .fetch_certificates(local, &self.flow_controls, outbox);
+        if !self.block_sync.is_active() || local.delivery().is_next_block_recent() {
+            self.repair
+                .fetch_chains(local, &mut self.flow_controls, outbox);
+        }
+    }
+
+    /// The answers on the old connection are lost, whether it has closed or been replaced.
+    pub fn handle_link_change(&mut self, peer: NodeId) {
+        self.flow_controls[peer] = FlowControl::default();
+    }
+
+    pub fn handle_end_of_answer(&mut self, env: &Environment, from: NodeId, id: FetchId) {
+        self.flow_controls[from].close_fetch(id, env.uptime());
+    }
+
+    /// Notes that a batch from `owner` has extended its lane.
+    pub fn record_streaming(&mut self, env: &Environment, owner: NodeId) {
+        self.repair.get_lane_repair(owner).record_streaming(env);
+    }
+
+    pub fn record_discarded_batch(
+        &mut self,
+        env: &Environment,
+        from: NodeId,
+        batch: &SignedBatch,
+        lanes: &[Lane],
+    ) {
+        let lane = &lanes[batch.lane().index()];
+        self.repair
+            .get_lane_repair(batch.lane())
+            .charge_discarded_batch(env, from, batch, lane);
+    }
+}
