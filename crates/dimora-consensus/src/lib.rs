@@ -14,6 +14,8 @@ mod execution;
 mod group_commit;
 mod journal;
 mod lanes;
+mod local_state;
+mod mempool;
 mod notice;
 mod outbox;
 mod peers;

@@ -19,6 +19,7 @@ use crate::environment::{Environment, MessageResult};
 use crate::outbox::Outbox;
 pub use clocks::Clocks;
 pub use key_lease::KeyLease;
+pub use latency::CertificationTime;
 use link_queues::LinkQueues;
 pub use peer::Peer;
 

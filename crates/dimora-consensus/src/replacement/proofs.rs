@@ -201,9 +201,10 @@ impl Replica {
             &self.env.key,
             &operation,
         );
-        self.queue_request(Arc::new(
-            request.expect("the limits on evidence keep it within a request"),
-        ));
+        self.mempool.queue_request(
+            &self.env,
+            Arc::new(request.expect("the limits on evidence keep it within a request")),
+        );
     }
 
     pub(crate) fn forget_ordered_evidence(&mut self, block: &Block) {

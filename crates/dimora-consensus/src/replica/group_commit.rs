@@ -37,7 +37,7 @@ impl Replica {
                         &self.lanes,
                     )
                 })
-                .chain(self.get_seal_deadline())
+                .chain(self.mempool.get_seal_deadline(self.get_local_state()))
                 .min(),
             pacing_delay: self.peers.queues().get_pacing_delay(),
         }
@@ -52,10 +52,14 @@ impl Replica {
             return self.committer.persist_blocks(&self.env, &mut self.outbox);
         }
         if self
-            .get_seal_deadline()
+            .mempool
+            .get_seal_deadline(self.get_local_state())
             .is_some_and(|deadline| deadline <= self.env.uptime())
         {
-            self.seal_batches();
+            let notices = self
+                .mempool
+                .seal_batches(&self.env, &mut self.lanes, &mut self.outbox);
+            self.dispatch(notices);
         }
         if self.committer.permits_proposals(&self.env) {
             self.agreement.propose_cuts(

@@ -62,7 +62,7 @@ impl Replica {
             reply_distance: self.execution.replies().get_greatest_distance(),
             committed_proposal_count,
             recent_block_count,
-            unexecuted_block_count: self.resends.count_unexecuted_blocks(),
+            unexecuted_block_count: self.mempool.count_unexecuted_blocks(),
             view_change_count: view_change_counts.fold(0, usize::max),
             recent_batch_count: find_largest(|lane| lane.store().count_entries().0),
             certified_digest_count: find_largest(|lane| lane.store().count_entries().1),

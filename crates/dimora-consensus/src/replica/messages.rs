@@ -4,8 +4,8 @@ use dimora_types::{NodeId, PeerMessage, Phase};
 
 use super::Replica;
 use crate::environment::MessageResult;
+use crate::local_state::LocalState;
 use crate::notice::Notice;
-use crate::sync::LocalState;
 use dimora_types::CutCertificate;
 use dimora_types::Fetch;
 use dimora_types::{BlockCertificate, SignedProposal};

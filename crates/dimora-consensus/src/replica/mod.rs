@@ -4,9 +4,6 @@
 //! in the order of a transfer's path: certify lanes, ack, vote, commit, deliver. The next group
 //! commit makes the results durable and sends them.
 
-mod admission;
-mod admission_window;
-mod congestion;
 mod diagnosis;
 mod floors;
 mod group_commit;
@@ -17,7 +14,6 @@ mod notices;
 mod probe;
 mod progress;
 mod recovery;
-mod resends;
 mod restore;
 mod statements;
 
@@ -36,12 +32,15 @@ use crate::config::Config;
 use crate::environment::Environment;
 use crate::execution::Execution;
 use crate::group_commit::GroupCommitter;
+use crate::lanes::Backlog;
 use crate::lanes::Lanes;
+use crate::local_state::LocalState;
+use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
 use crate::statements::{StatementInbox, StatementSigner};
-use crate::sync::{FetchServer, Forwarder, LocalState, Synchronizer};
+use crate::sync::{FetchServer, Forwarder, Synchronizer};
 use crate::timers::{Timer, TimerTable};
 
 pub struct ReplicaOptions {
@@ -66,10 +65,7 @@ pub struct Replica {
     pub(crate) outbox: Outbox,
     inbox: StatementInbox,
     execution: Execution,
-    admission: admission::AdmissionQueue,
-    admission_window: admission_window::AdmissionWindow,
-    congestion: congestion::CongestionMeter,
-    resends: resends::Resends,
+    pub(crate) mempool: Mempool,
     pub(crate) committer: GroupCommitter,
     signer: StatementSigner,
     announcements: progress::Announcements,
@@ -101,6 +97,16 @@ impl Replica {
     fn poll_timer(&mut self, timer: Timer) -> bool {
         self.timers
             .poll_expiry(timer, &self.env.config, self.env.uptime())
+    }
+
+    fn get_local_state(&self) -> LocalState<'_> {
+        LocalState {
+            env: &self.env,
+            peers: &self.peers,
+            lanes: &self.lanes,
+            agreement: &self.agreement,
+            execution: &self.execution,
+        }
     }
 
     fn advance(&mut self) {
@@ -149,8 +155,7 @@ impl Replica {
         let time = self
             .peers
             .estimate_certification_time(&self.env, delivered_height);
-        self.congestion.expected_time = time.recent;
-        self.admission_window.expected_time = time.long_term;
+        self.mempool.set_certification_time(time);
     }
 
     fn handle_tick(&mut self) {
@@ -165,8 +170,17 @@ impl Replica {
         let master_primary = self.master().primary();
         self.lanes
             .assign_verification(&self.env, master_primary, &self.peers);
-        self.pace_acks();
-        self.release_held_resends();
+        let backlog = Backlog {
+            executed_height: self.execution.replies().executed_height(),
+            durable_height: self.committer.durable_height(),
+            certificate_delay: self
+                .mempool
+                .congestion()
+                .get_queueing_delay(self.env.uptime()),
+            write_delay: self.committer.get_wait(self.env.uptime()),
+        };
+        self.lanes.pace_acks(&self.env, backlog);
+        self.mempool.release_held_resends(&self.env, &self.lanes);
         let local = LocalState {
             env: &self.env,
             peers: &self.peers,
@@ -231,7 +245,7 @@ impl Core for Replica {
                 }
             }
             Input::Executed(header) => {
-                self.resends.record_execution();
+                self.mempool.record_execution();
                 self.lanes.record_execution();
                 self.execution.handle_executed(
                     &self.env,
@@ -256,7 +270,18 @@ impl Core for Replica {
         now: Now,
     ) -> Admission {
         self.env.now = now;
-        self.admit_request(request, is_resend)
+        let voting_node_count = self.peers.count_voting_nodes(&self.env, now.uptime);
+        if self.outbox.is_halted()
+            || !self.env.is_voting()
+            || voting_node_count < self.env.committee.quorum()
+        {
+            return Admission::Unavailable {
+                role: self.env.role,
+                voting_node_count,
+            };
+        }
+        self.mempool
+            .admit_request(&self.env, request, is_resend, &self.lanes)
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {

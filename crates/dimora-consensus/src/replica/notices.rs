@@ -35,22 +35,13 @@ impl Replica {
                 self.synchronizer.record_streaming(&self.env, owner);
             }
             Notice::LanesCertified => {
-                let own_height = self.lanes.own(&self.env).certified().height;
-                self.admission_window.count_certified_bytes(&self.lanes);
-                self.admission_window
-                    .record_certified(own_height, self.env.uptime());
-                self.congestion
-                    .record_certified(own_height, self.env.uptime());
+                self.mempool.record_certified(&self.env, &self.lanes);
                 self.watchdog
                     .record_certified(&self.lanes.get_certified_heights(), self.env.uptime());
             }
             Notice::EpochEnding(owner) => {
-                for request in self
-                    .resends
-                    .release_uncommitted_requests(owner, &self.lanes[owner.index()])
-                {
-                    self.queue_request(request);
-                }
+                self.mempool
+                    .release_resends_of_epoch(&self.env, owner, &self.lanes)
             }
             Notice::ProposalCounted(proposal) => self
                 .watchdog
@@ -75,10 +66,10 @@ impl Replica {
             }
             Notice::BlockDelivered(block) => {
                 self.forget_ordered_evidence(&block);
-                self.resends.record_block(block);
+                self.mempool.record_block(block);
                 self.prune_master_proposals();
             }
-            Notice::BatchAbandoned(batch) => self.requeue_requests(&batch),
+            Notice::BatchAbandoned(batch) => self.mempool.requeue_requests(&self.env, &batch),
             Notice::BackupCommitted(proposal) => {
                 let pairs = proposal.cut.0.iter().zip(self.lanes.iter());
                 let heights: Vec<_> = pairs

@@ -180,8 +180,10 @@ impl Replica {
             voting_node_count: self.peers.count_voting_nodes(&self.env, now.uptime) as u32,
             quorum: self.env.committee.quorum() as u32,
             recovering_lanes: self.lanes.list_recovering(&self.env),
-            certification_baseline_ms: convert_to_ms(self.congestion.get_baseline()),
-            certification_delay_ms: convert_to_ms(self.congestion.get_queueing_delay(now.uptime)),
+            certification_baseline_ms: convert_to_ms(self.mempool.congestion().get_baseline()),
+            certification_delay_ms: convert_to_ms(
+                self.mempool.congestion().get_queueing_delay(now.uptime),
+            ),
             instances: instances.collect(),
             nodes,
             watchdog: self.watchdog.get_status(now.uptime),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{Cut, DecodeError, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
-use super::{Replica, ReplicaOptions, admission, progress, recovery, resends};
+use super::{Replica, ReplicaOptions, progress, recovery};
 use crate::agreement::Agreement;
 use crate::api::Now;
 use crate::environment::Environment;
@@ -13,6 +13,7 @@ use crate::execution::Execution;
 use crate::group_commit::GroupCommitter;
 use crate::journal::JournalRecord;
 use crate::lanes::Lanes;
+use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::replacement::Replacement;
@@ -82,10 +83,7 @@ impl Replica {
             outbox: Outbox::default(),
             inbox: StatementInbox::default(),
             execution: Execution::new(&env, recovered.last_proposal.as_deref()),
-            admission: admission::AdmissionQueue::default(),
-            admission_window: Default::default(),
-            congestion: Default::default(),
-            resends: resends::Resends::new(node_count),
+            mempool: Mempool::new(&env),
             signer,
             committer: GroupCommitter::new(tip.height),
             announcements: progress::Announcements::default(),

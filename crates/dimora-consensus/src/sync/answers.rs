@@ -4,8 +4,8 @@ use dimora_types::{
     Height, InstanceId, InstanceProgress, NodeId, PeerMessage, Phase, Tip, get_rank,
 };
 
-use super::local_state::LocalState;
 use crate::environment::MessageResult;
+use crate::local_state::LocalState;
 
 /// The most chain elements in one answer.
 const MAX_ELEMENT_COUNT: usize = 512;

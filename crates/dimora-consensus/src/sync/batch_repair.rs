@@ -6,11 +6,11 @@ use std::time::Duration;
 use dimora_types::{Fetch, Height, NodeId, SignedBatch, Tip};
 
 use super::flow_control::{FlowControls, send_fetch};
-use super::local_state::LocalState;
 use super::repair_timer::{RETRY_INTERVAL, RepairTimer, TRANSIT_ALLOWANCE};
 use crate::budget::Budget;
 use crate::environment::Environment;
 use crate::lanes::{Lane, compute_batch_size};
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::peers::Peer;
 

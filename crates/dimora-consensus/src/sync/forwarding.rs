@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use dimora_types::{Height, PeerMessage};
 
-use super::local_state::LocalState;
 use crate::environment::Environment;
 use crate::lanes::build_cut_certificate;
+use crate::local_state::LocalState;
 use crate::tally::find_nth_highest;
 
 /// The mean number of statements that a node forwards per interval, which is about a third of those

@@ -9,7 +9,6 @@ mod batch_repair;
 mod block_sync;
 mod flow_control;
 mod forwarding;
-mod local_state;
 mod repair;
 mod repair_timer;
 mod server;
@@ -19,12 +18,12 @@ use dimora_types::{FetchId, NodeId, SignedBatch};
 
 use crate::environment::Environment;
 use crate::lanes::Lane;
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use block_sync::BlockSync;
 pub use block_sync::MAX_QUEUED_RANGE_COUNT;
 use flow_control::{FlowControl, FlowControls, send_fetch};
 pub use forwarding::Forwarder;
-pub use local_state::LocalState;
 use repair::Repair;
 pub use server::{FetchServer, MAX_BLOCK_FETCH_COUNT};
 

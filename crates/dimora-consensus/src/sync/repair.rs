@@ -7,10 +7,10 @@ use dimora_types::{Fetch, Height, InstanceId, InstanceProgress, InstanceView, No
 
 use super::batch_repair::BatchRepair;
 use super::flow_control::{FlowControls, send_fetch};
-use super::local_state::LocalState;
 use super::repair_timer::{RepairTimer, TRANSIT_ALLOWANCE, update_reservations};
 use super::tip_search::TipSearch;
 use crate::environment::Environment;
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::peers::Peer;
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 use dimora_types::{Fetch, FetchId, NodeId, PeerMessage};
 
 use super::answers::{collect_ancestors, collect_batches, collect_instance_state};
-use super::local_state::LocalState;
 use crate::api::{Effect, Recipient};
 use crate::budget::Budget;
 use crate::environment::{Environment, MessageResult};
 use crate::group_commit::GroupCommitter;
 use crate::lanes::{build_cut_certificate, build_tip_certificates};
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 
 pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;

@@ -10,9 +10,9 @@ use std::time::Duration;
 use dimora_types::{Fetch, Height, MAX_FETCHED_TIP_COUNT, NodeId};
 
 use super::flow_control::send_fetch;
-use super::local_state::LocalState;
 use super::repair_timer::RETRY_INTERVAL;
 use crate::agreement::Instance;
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 
 #[derive(Clone, Copy, Debug)]

@@ -13,8 +13,8 @@ use std::time::Duration;
 use dimora_types::{Height, InstanceId, Progress};
 
 use super::flow_control::FlowControls;
-use super::local_state::LocalState;
 use crate::execution::Delivery;
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::tally::find_nth_highest;
 use proposal_search::{MAX_ATTESTED_DISTANCE, ProposalSearch};

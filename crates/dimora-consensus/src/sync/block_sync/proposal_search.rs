@@ -11,9 +11,9 @@ use std::time::Duration;
 use dimora_types::{BatchFilter, Fetch, FetchId, Height, NodeId};
 
 use super::sources::{BlockSources, RANGE_TIMEOUT};
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::sync::flow_control::{FlowControls, send_fetch};
-use crate::sync::local_state::LocalState;
 use crate::sync::server::{MAX_BLOCK_FETCH_COUNT, MAX_PROPOSAL_FETCH_COUNT};
 
 /// How far above the last block the node looks for a certificate.

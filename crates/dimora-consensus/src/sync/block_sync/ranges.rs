@@ -3,9 +3,9 @@
 use dimora_types::{Fetch, Height, NodeId};
 
 use super::sources::{BlockSources, OutstandingRange};
+use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::sync::flow_control::{FlowControls, send_fetch};
-use crate::sync::local_state::LocalState;
 use crate::sync::server::MAX_BLOCK_FETCH_COUNT;
 
 const MAX_RANGE_COUNT: usize = 8;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use dimora_types::{Height, NodeId};
 
+use crate::local_state::LocalState;
 use crate::sync::flow_control::FlowControls;
-use crate::sync::local_state::LocalState;
 
 /// The ranges that one peer queues for another. It drops further ones.
 pub const MAX_QUEUED_RANGE_COUNT: usize = 4;

@@ -2,7 +2,7 @@
 
 use dimora_types::{Height, Tip};
 
-use crate::sync::local_state::LocalState;
+use crate::local_state::LocalState;
 
 /// What changes as the next block's data arrives.
 #[derive(Debug, Default, PartialEq, Eq)]

@@ -19,10 +19,14 @@ pub struct CongestionMeter {
     /// The shortest recent time to a certificate, and when it was updated.
     baseline: Option<(Duration, Duration)>,
     /// What the round trips and syncs of a quorum take. It replaces `baseline` above `MAX_BASELINE`.
-    pub expected_time: Duration,
+    expected_time: Duration,
 }
 
 impl CongestionMeter {
+    pub fn set_expected_time(&mut self, expected_time: Duration) {
+        self.expected_time = expected_time;
+    }
+
     pub fn record_batch(&mut self, height: Height, uptime: Duration) {
         self.uncertified.push_back((height, uptime));
     }
@@ -64,7 +68,8 @@ mod tests {
 
     #[test]
     fn round_trip_is_no_queue_and_a_slow_batch_does_not_become_the_baseline() {
-        let (mut meter, at) = (CongestionMeter::default(), Duration::from_millis);
+        let mut meter = CongestionMeter::default();
+        let at = Duration::from_millis;
         meter.record_batch(1, at(0));
         meter.record_certified(1, at(200));
         meter.record_batch(2, at(200));

@@ -1,4 +1,4 @@
-//! The read-only view from which this module learns what the node holds and lacks.
+//! A read-only view of what this node holds, for the components above `execution` that need most of it.
 
 use crate::agreement::Agreement;
 use crate::environment::Environment;

@@ -164,7 +164,8 @@ impl Resends {
             height = tip.height;
         }
         let heights = &mut self.indexed_heights[owner.index()];
-        (heights.released, heights.certified) = (height, heights.certified.max(height));
+        heights.released = height;
+        heights.certified = heights.certified.max(height);
         awaited
     }
 

@@ -68,7 +68,7 @@ struct Limit {
 #[derive(Debug, Default)]
 pub struct AdmissionWindow {
     /// What the least round trips of the last minutes and the syncs of a quorum take.
-    pub expected_time: Duration,
+    expected_time: Duration,
     /// Falls with the shortest time to a certificate.
     raised_target: Duration,
     /// The lane's window bounds them.
@@ -80,6 +80,10 @@ pub struct AdmissionWindow {
 }
 
 impl AdmissionWindow {
+    pub fn set_expected_time(&mut self, expected_time: Duration) {
+        self.expected_time = expected_time;
+    }
+
     /// Charges a request, unless its member has had as much in this round as is still free. So the
     /// busiest are refused first, and a request of any size passes while the lane is below its limit.
     pub fn try_admit_request(
@@ -95,9 +99,10 @@ impl AdmissionWindow {
         let member_bytes = limit.round.member_bytes.entry(submitter).or_default();
         // Without a batch on its way, the round would not end.
         let has_room = used_bytes == 0 || used_bytes + *member_bytes < limit.byte_count;
-        match has_room {
-            true => *member_bytes += byte_count,
-            false => limit.round.has_refusal = true,
+        if has_room {
+            *member_bytes += byte_count;
+        } else {
+            limit.round.has_refusal = true;
         }
         has_room
     }
@@ -195,7 +200,8 @@ impl AdmissionWindow {
         // Lifting the limit instead would admit the banks' whole backlog if the delay is a queue.
         if has_lost_throughput || limit.late_round_count >= MAX_LATE_ROUND_COUNT {
             self.raised_target = delay.mul_f64(RAISE_FACTOR);
-            (limit.byte_count, limit.late_round_count) = (limit.timely_byte_count, 0);
+            limit.byte_count = limit.timely_byte_count;
+            limit.late_round_count = 0;
         }
         self.limit.take_if(|limit| uptime >= limit.expires_at);
     }

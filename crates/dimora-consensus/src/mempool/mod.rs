@@ -1,0 +1,145 @@
+//! The owner's side of a lane: admits requests and seals them into batches.
+//!
+//! This is the only component that refuses a request (L4). The limits on acks (`lanes/ack_pacing.rs`)
+//! act through it, by filling this node's lane. An admitted request is never dropped while the process
+//! lives, whatever happens to the instances (R4).
+
+mod admission_window;
+mod congestion;
+mod queue;
+mod resends;
+mod sealing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{Batch, Block, NodeId, SignedRequest};
+
+use crate::api::Admission;
+use crate::environment::Environment;
+use crate::lanes::Lanes;
+use crate::peers::CertificationTime;
+use admission_window::AdmissionWindow;
+use congestion::CongestionMeter;
+use queue::RequestQueue;
+use resends::{Resends, Stage};
+
+#[derive(Debug)]
+pub struct Mempool {
+    queue: RequestQueue,
+    window: AdmissionWindow,
+    congestion: CongestionMeter,
+    resends: Resends,
+    /// The uptime at which this node last sealed a batch.
+    sealed_at: Duration,
+}
+
+impl Mempool {
+    pub fn new(env: &Environment) -> Self {
+        Self {
+            queue: RequestQueue::default(),
+            window: AdmissionWindow::default(),
+            congestion: CongestionMeter::default(),
+            resends: Resends::new(env.committee.node_count()),
+            sealed_at: Duration::ZERO,
+        }
+    }
+
+    pub fn congestion(&self) -> &CongestionMeter {
+        &self.congestion
+    }
+
+    pub fn count_unexecuted_blocks(&self) -> usize {
+        self.resends.count_unexecuted_blocks()
+    }
+
+    pub fn admit_request(
+        &mut self,
+        env: &Environment,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+        lanes: &Lanes,
+    ) -> Admission {
+        let stage = is_resend
+            .then(|| self.resends.find_request(&request, lanes))
+            .flatten();
+        if stage == Some(Stage::Certified) {
+            self.resends.await_request(&request);
+            return Admission::AlreadyCertified;
+        }
+        // L5: only this node's own lane counts, so the other lanes cannot make it refuse a bank.
+        let lane = lanes.own(env);
+        let byte_count = request.encoded_len();
+        let unsealed_bytes = self.queue.queued_bytes() + self.resends.held_bytes();
+        let sealed_bytes = lane.store().pending_bytes() + lane.count_unexecuted_bytes();
+        if sealed_bytes + unsealed_bytes + byte_count > env.config.lane_budget_bytes
+            || !self
+                .window
+                .try_admit_request(request.submitter(), byte_count, unsealed_bytes)
+        {
+            return Admission::Overloaded;
+        }
+        if stage == Some(Stage::Stored) {
+            let own_delay = self.congestion.get_queueing_delay(env.uptime());
+            self.resends.hold_request(request, own_delay, env.uptime());
+        } else {
+            self.queue_request(env, request);
+        }
+        Admission::Accepted
+    }
+
+    /// Takes a request that has passed admission, or this node's own evidence.
+    pub fn queue_request(&mut self, env: &Environment, request: Arc<SignedRequest>) {
+        self.queue
+            .push_request(request, env.node, env.config.lane_budget_bytes);
+    }
+
+    pub fn set_certification_time(&mut self, time: CertificationTime) {
+        self.congestion.set_expected_time(time.recent);
+        self.window.set_expected_time(time.long_term);
+    }
+
+    /// Call it whenever a lane's certified height may have risen.
+    pub fn record_certified(&mut self, env: &Environment, lanes: &Lanes) {
+        let own_height = lanes.own(env).certified().height;
+        self.window.count_certified_bytes(lanes);
+        self.window.record_certified(own_height, env.uptime());
+        self.congestion.record_certified(own_height, env.uptime());
+    }
+
+    pub fn record_block(&mut self, block: Arc<Block>) {
+        self.resends.record_block(block);
+    }
+
+    /// Notes that the oldest recorded block is executed.
+    pub fn record_execution(&mut self) {
+        self.resends.record_execution();
+    }
+
+    /// Queues the held resends whose batches in other lanes were not certified in time.
+    pub fn release_held_resends(&mut self, env: &Environment, lanes: &Lanes) {
+        for request in self.resends.take_overdue_requests(lanes, env.uptime()) {
+            self.queue_request(env, request);
+        }
+    }
+
+    /// A batch of an epoch that is ending may never be ordered, and a hostile primary decides when
+    /// that shows. So the resends that wait for one in the lane of `owner` get their own copy now.
+    pub fn release_resends_of_epoch(&mut self, env: &Environment, owner: NodeId, lanes: &Lanes) {
+        for request in self
+            .resends
+            .release_uncommitted_requests(owner, &lanes[owner.index()])
+        {
+            self.queue_request(env, request);
+        }
+    }
+
+    /// Queues those requests of an abandoned batch that this node has admitted or is awaiting.
+    pub fn requeue_requests(&mut self, env: &Environment, batch: &Batch) {
+        for request in batch.requests() {
+            if self.resends.forget_request(request) || batch.lane() == env.node {
+                self.queue_request(env, request.clone());
+            }
+        }
+    }
+}
