@@ -19,6 +19,7 @@ mod mempool;
 mod notice;
 mod outbox;
 mod peers;
+mod recovery;
 mod replacement;
 mod replica;
 mod statements;

@@ -42,6 +42,12 @@ pub enum Notice {
     BlockDelivered(Arc<Block>),
     /// The last delivered block has ended this batch's epoch without ordering it.
     BatchAbandoned(Arc<SignedBatch>),
+    /// The recovery has learned something that only a checkpoint records.
+    RecoveryChanged,
+    /// This node may sign statements again, above the highest sequence number that a peer has shown.
+    SigningResumed {
+        shown_sequence: u64,
+    },
 }
 
 /// Notices in the order in which they arose.

@@ -20,7 +20,7 @@ impl Replica {
     fn find_pending_work(&self) -> PendingWork {
         let backups = self.agreement.backups().iter();
         PendingWork {
-            may_sign_statements: self.may_sign_statements(),
+            may_sign_statements: self.recovery.may_sign_statements(&self.env),
             has_unchecked_statements: self.inbox.has_unchecked(),
             master_proposal_at: self.agreement.get_proposal_deadline(
                 &self.env,
@@ -76,7 +76,7 @@ impl Replica {
         }
         let mut records = self.outbox.take_journal_records();
         records.extend(self.agreement.take_journal_records());
-        if self.outbox.is_statement_due() && self.may_sign_statements() {
+        if self.outbox.is_statement_due() && self.recovery.may_sign_statements(&self.env) {
             let statement = self.signer.sign_statement(
                 &self.env,
                 &self.lanes,
@@ -90,7 +90,7 @@ impl Replica {
         }
         if self.committer.is_checkpoint_due(&self.env) {
             let records = self.build_checkpoint();
-            self.recovery.is_checkpoint_in_flight = self.recovery.is_awaiting_checkpoint;
+            self.recovery.record_checkpoint();
             self.committer
                 .persist_checkpoint(&self.env, &records, &mut self.outbox);
         } else {
@@ -100,19 +100,23 @@ impl Replica {
     }
 
     fn build_checkpoint(&self) -> Vec<JournalRecord> {
-        [self.build_recovery_record(), self.build_cooldown_record()]
-            .into_iter()
-            .chain(self.build_start_record())
-            .chain(self.build_proof_record())
-            .chain(
-                self.peers
-                    .get_statements()
-                    .cloned()
-                    .map(JournalRecord::Statement),
-            )
-            .chain(self.signer.build_withheld_record())
-            .chain(self.agreement.build_checkpoint())
-            .collect()
+        [
+            self.recovery
+                .build_floor_record(&self.lanes, &self.agreement),
+            self.build_cooldown_record(),
+        ]
+        .into_iter()
+        .chain(self.recovery.build_start_record())
+        .chain(self.build_proof_record())
+        .chain(
+            self.peers
+                .get_statements()
+                .cloned()
+                .map(JournalRecord::Statement),
+        )
+        .chain(self.signer.build_withheld_record())
+        .chain(self.agreement.build_checkpoint())
+        .collect()
     }
 
     pub(super) fn handle_durable(&mut self) {
@@ -120,9 +124,7 @@ impl Replica {
         if self.committer.is_disk_stalled(self.env.uptime()) {
             self.timers.expire(Timer::Tick);
         }
-        if std::mem::take(&mut self.recovery.is_checkpoint_in_flight) {
-            self.recovery.is_awaiting_checkpoint = false;
-        }
+        self.recovery.handle_durable();
         self.committer.handle_durable(&self.env, &mut self.outbox);
     }
 

@@ -8,6 +8,7 @@ use crate::local_state::LocalState;
 use crate::notice::Notice;
 use dimora_types::CutCertificate;
 use dimora_types::Fetch;
+use dimora_types::ProbeResponse;
 use dimora_types::{BlockCertificate, SignedProposal};
 use dimora_types::{ProposalCertificate, Signed, ViewChange};
 use std::sync::Arc;
@@ -176,5 +177,33 @@ impl Replica {
     ) {
         self.server
             .serve_messages(&self.env, peer, messages, &self.committer, &mut self.outbox);
+    }
+
+    fn handle_probe(&mut self, from: NodeId, nonce: u128) -> MessageResult {
+        if self.server.has_budget(&self.env, from) {
+            let response =
+                self.recovery
+                    .answer_probe(self.get_local_state(), from, nonce, &self.signer);
+            self.serve_messages(from, [response]);
+        }
+        Ok(())
+    }
+
+    fn handle_probe_response(&mut self, from: NodeId, response: &ProbeResponse) -> MessageResult {
+        if !self.recovery.check_response(&self.env, from, response)? {
+            return Ok(());
+        }
+        for lock in &response.locks {
+            let _ = self.handle_certificate(Phase::Prepare, lock.clone());
+        }
+        let notices = self.recovery.record_response(
+            &self.env,
+            from,
+            response,
+            self.signer.sequence(),
+            self.agreement.master(),
+        );
+        self.dispatch(notices);
+        Ok(())
     }
 }

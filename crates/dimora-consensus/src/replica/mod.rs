@@ -5,15 +5,12 @@
 //! commit makes the results durable and sends them.
 
 mod diagnosis;
-mod floors;
 mod group_commit;
 mod inspection;
 mod key_lease;
 mod messages;
 mod notices;
-mod probe;
 mod progress;
-mod recovery;
 mod restore;
 mod statements;
 
@@ -38,6 +35,7 @@ use crate::local_state::LocalState;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::recovery::Recovery;
 use crate::replacement::Replacement;
 use crate::statements::{StatementInbox, StatementSigner};
 use crate::sync::{FetchServer, Forwarder, Synchronizer};
@@ -69,7 +67,7 @@ pub struct Replica {
     pub(crate) committer: GroupCommitter,
     signer: StatementSigner,
     announcements: progress::Announcements,
-    recovery: recovery::Recovery,
+    recovery: Recovery,
     synchronizer: Synchronizer,
     server: FetchServer,
     forwarder: Forwarder,
@@ -82,10 +80,6 @@ pub struct Replica {
 impl Replica {
     pub(crate) fn master(&self) -> &Instance {
         self.agreement.master()
-    }
-
-    fn may_sign_statements(&self) -> bool {
-        self.env.may_sign_view_changes() || self.recovery.is_awaiting_checkpoint
     }
 
     fn restart_timer(&mut self, timer: Timer) {
@@ -159,7 +153,18 @@ impl Replica {
     }
 
     fn handle_tick(&mut self) {
-        self.advance_recovery();
+        let notices = self.recovery.advance(
+            &self.env,
+            self.signer.sequence(),
+            &mut self.lanes,
+            &mut self.agreement,
+            &self.peers,
+            &mut self.outbox,
+        );
+        self.dispatch(notices);
+        if self.poll_timer(Timer::Probe) {
+            self.recovery.send_probes(&self.env, &mut self.outbox);
+        }
         self.update_role();
         self.update_congestion();
         let notices = self
@@ -259,7 +264,7 @@ impl Core for Replica {
             Input::Resign => self.resign(),
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.announcements.first_block_height = height,
-            Input::FoundingAuthorized => self.recovery.is_founded = true,
+            Input::FoundingAuthorized => self.recovery.authorize_founding(),
         }
     }
 
@@ -329,6 +334,6 @@ impl Core for Replica {
     }
 
     fn is_awaiting_founding(&self) -> bool {
-        self.recovery.is_awaiting_founding(&self.env.committee)
+        self.recovery.is_awaiting_founding(&self.env)
     }
 }

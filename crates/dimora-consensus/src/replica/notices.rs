@@ -69,6 +69,13 @@ impl Replica {
                 self.mempool.record_block(block);
                 self.prune_master_proposals();
             }
+            Notice::RecoveryChanged => self.committer.request_checkpoint(),
+            Notice::SigningResumed { shown_sequence } => self.signer.resume_statements(
+                &self.env,
+                shown_sequence,
+                &self.peers,
+                &mut self.outbox,
+            ),
             Notice::BatchAbandoned(batch) => self.mempool.requeue_requests(&self.env, &batch),
             Notice::BackupCommitted(proposal) => {
                 let pairs = proposal.cut.0.iter().zip(self.lanes.iter());

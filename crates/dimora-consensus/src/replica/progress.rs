@@ -11,6 +11,7 @@ use super::Replica;
 use crate::agreement::Instance;
 use crate::api::{Event, Now, Recipient};
 use crate::environment::MessageResult;
+use crate::recovery::Recovery;
 
 use crate::peers::Peers;
 use crate::timers::Timer;
@@ -104,7 +105,7 @@ impl Replica {
             uptime_ms: convert_to_ms(uptime),
             clock: self.env.now.wall,
             role: self.env.role,
-            heartbeat_lanes: self.list_heartbeat_lanes(),
+            heartbeat_lanes: Recovery::list_heartbeat_lanes(self.get_local_state()),
             certified_heights: self.lanes.get_certified_heights(),
             instances: self
                 .agreement
@@ -133,7 +134,7 @@ impl Replica {
             self.send_progress();
         }
         if self.timers.is_expired(Timer::StatementRepeat, uptime)
-            && self.may_sign_statements()
+            && self.recovery.may_sign_statements(&self.env)
             && !self.outbox.is_statement_due()
             && self.committer.get_wait(uptime).is_zero()
             && let Some(statement) = self.peers[self.env.node].statement().cloned()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{Cut, DecodeError, RecoveredState, Role, Tip};
 use dimora_watchdog::Watchdog;
 
-use super::{Replica, ReplicaOptions, progress, recovery};
+use super::{Replica, ReplicaOptions, progress};
 use crate::agreement::Agreement;
 use crate::api::Now;
 use crate::environment::Environment;
@@ -16,6 +16,7 @@ use crate::lanes::Lanes;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::recovery::Recovery;
 use crate::replacement::Replacement;
 use crate::statements::{StatementInbox, StatementSigner};
 use crate::sync::{FetchServer, Forwarder, Synchronizer};
@@ -87,7 +88,7 @@ impl Replica {
             signer,
             committer: GroupCommitter::new(tip.height),
             announcements: progress::Announcements::default(),
-            recovery: recovery::Recovery::new(nonce, recovered.is_damaged, own.is_some()),
+            recovery: Recovery::new(nonce, recovered.is_damaged, own.is_some()),
             synchronizer: Synchronizer::new(&env),
             server: FetchServer::new(&env),
             forwarder: Forwarder::new(&env),
@@ -97,23 +98,18 @@ impl Replica {
             env,
             peers,
         };
-        let own_lane = &replica.lanes[node.index()];
-        let (acked, mut logged_height) = (own_lane.own_ack().stored, own_lane.tip().height);
-        for batch in recovered.pending_batches {
-            // The lane's chain does not reach the batches of an epoch whose origin is undelivered.
-            if batch.lane() == node {
-                logged_height = logged_height.max(batch.height());
-            }
-            let notices = replica.lanes.restore_batch(&replica.env, batch);
+        for batch in &recovered.pending_batches {
+            let notices = replica.lanes.restore_batch(&replica.env, batch.clone());
             replica.dispatch(notices);
         }
-        replica.recovery.stored_lane_height = logged_height.max(acked.height);
+        replica.recovery.restore_records(
+            &replica.env,
+            &recovered,
+            &records,
+            &mut replica.lanes,
+            &mut replica.agreement,
+        );
         replica.restore_records(records);
-        if recovered.is_log_damaged || (acked.height > logged_height && !acked.is_epoch_origin()) {
-            replica
-                .lanes
-                .end_own_epoch(&replica.env, logged_height.max(acked.height));
-        }
         // The driver may pass in blocks before its first poll. They must not share a group commit
         // with `UnconfirmedStart`, since a crash can leave a group commit in the log only.
         replica.start_group_commit();
@@ -133,12 +129,9 @@ impl Replica {
                     self.watchdog
                         .restore_cooldown(remaining, is_pending, self.env.uptime());
                 }
-                JournalRecord::UnconfirmedStart { lane_height } => {
-                    self.recovery.stored_lane_height = lane_height;
-                }
+
                 JournalRecord::Proof(evidence) => self.set_proof(evidence),
-                JournalRecord::DataLost => self.recovery.has_lost_data = true,
-                JournalRecord::Floors { lanes, instances } => self.set_floors(lanes, instances),
+
                 _ => {}
             }
         }

@@ -18,7 +18,7 @@ impl Replica {
                 .inbox
                 .handle_statement(&self.env, from, statement, &self.peers)?;
             self.serve_messages(from, newer);
-        } else if self.may_sign_statements() {
+        } else if self.recovery.may_sign_statements(&self.env) {
             self.signer.handle_returned_statement(
                 &self.env,
                 &statement,
