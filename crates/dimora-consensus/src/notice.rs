@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     Block, InstanceId, InstanceView, NodeId, Proof, ProposalCertificate, SignedBatch,
-    SignedProposal,
+    SignedProposal, SignedRequest,
 };
 
 #[derive(Debug)]
@@ -42,6 +42,8 @@ pub enum Notice {
     BlockDelivered(Arc<Block>),
     /// The last delivered block has ended this batch's epoch without ordering it.
     BatchAbandoned(Arc<SignedBatch>),
+    /// This node's evidence about an ended view, which belongs in its own lane.
+    EvidenceSigned(Arc<SignedRequest>),
     /// The recovery has learned something that only a checkpoint records.
     RecoveryChanged,
     /// This node may sign statements again, above the highest sequence number that a peer has shown.

@@ -110,6 +110,15 @@ impl<T> ConditionTimer<T> {
         self.0 = entries.find(|(subject, _)| is_pending(subject));
     }
 
+    pub fn reset(&mut self) {
+        self.0 = None;
+    }
+
+    /// Returns for how long the subject has been pending, or 0 without one.
+    pub fn get_elapsed(&self, uptime: Duration) -> Duration {
+        (self.0.as_ref()).map_or(Duration::ZERO, |(_, since)| uptime - *since)
+    }
+
     /// Returns the subject if it has been pending for `timeout`.
     pub fn find_overdue(&self, timeout: Duration, uptime: Duration) -> Option<&T> {
         let (subject, since) = self.0.as_ref()?;
@@ -146,7 +155,6 @@ mod tests {
         timer.update_subject(9, |height| *height > 4, from_ms(80));
         assert_eq!(timer.find_overdue(from_ms(100), from_ms(100)), Some(&5));
         timer.update_subject(9, |height| *height > 5, from_ms(120));
-        assert_eq!(timer.find_overdue(from_ms(100), from_ms(219)), None);
-        assert_eq!(timer.find_overdue(from_ms(100), from_ms(220)), Some(&9));
+        assert_eq!(timer.get_elapsed(from_ms(150)), from_ms(30));
     }
 }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, InstanceId, InstanceView, SignedProposal, SignedStatement, Statement, Tip,
+    Height, InstanceId, InstanceView, SignedProposal, SignedStatement, Statement, Tip, View,
 };
 
 use crate::api::CutPolicy;
@@ -84,6 +84,11 @@ impl Agreement {
 
     pub fn master(&self) -> &Instance {
         &self.instances[InstanceId::MASTER.index()]
+    }
+
+    /// Returns the master's view.
+    pub fn get_view(&self) -> View {
+        self.master().view().master
     }
 
     fn master_mut(&mut self) -> &mut Instance {

@@ -103,11 +103,11 @@ impl Replica {
         [
             self.recovery
                 .build_floor_record(&self.lanes, &self.agreement),
-            self.build_cooldown_record(),
+            self.replacement.build_cooldown_record(&self.env),
         ]
         .into_iter()
         .chain(self.recovery.build_start_record())
-        .chain(self.build_proof_record())
+        .chain(self.replacement.build_proof_records(&self.agreement))
         .chain(
             self.peers
                 .get_statements()
@@ -131,7 +131,7 @@ impl Replica {
     fn get_proposal_pacing(&self) -> ProposalPacing {
         ProposalPacing {
             has_unchecked_statements: self.inbox.has_unchecked(),
-            master_interval: self.replacement.proposal_interval,
+            master_interval: self.replacement.get_proposal_interval(),
             sync_duration: self.committer.get_lasting_duration(),
         }
     }

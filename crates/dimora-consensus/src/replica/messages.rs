@@ -10,8 +10,10 @@ use dimora_types::CutCertificate;
 use dimora_types::Fetch;
 use dimora_types::ProbeResponse;
 use dimora_types::{BlockCertificate, SignedProposal};
+use dimora_types::{Complaint, InstanceId};
 use dimora_types::{ProposalCertificate, Signed, ViewChange};
 use std::sync::Arc;
+use std::time::Duration;
 
 impl Replica {
     pub(super) fn handle_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -62,7 +64,12 @@ impl Replica {
                 complaint,
                 receiver_uptime_ms,
             } => self.handle_complaint(from, complaint, receiver_uptime_ms),
-            PeerMessage::Evidence(evidence) => self.handle_evidence(evidence),
+            PeerMessage::Evidence(evidence) => self.replacement.handle_evidence(
+                &self.env,
+                evidence,
+                &mut self.agreement,
+                &mut self.outbox,
+            ),
             PeerMessage::Block {
                 proposal,
                 certificate,
@@ -204,6 +211,35 @@ impl Replica {
             self.agreement.master(),
         );
         self.dispatch(notices);
+        Ok(())
+    }
+
+    fn handle_complaint(
+        &mut self,
+        from: NodeId,
+        complaint: Arc<Signed<Complaint>>,
+        receiver_uptime_ms: u64,
+    ) -> MessageResult {
+        let issued_after = Duration::from_millis(receiver_uptime_ms);
+        let is_current = self.replacement.handle_complaint(
+            &self.env,
+            from,
+            complaint,
+            issued_after,
+            &mut self.agreement,
+            &mut self.outbox,
+        )?;
+        if is_current
+            && let Some(progress) = self.replacement.poll_complaint_answer(
+                &self.env,
+                from,
+                &self.agreement,
+                &self.peers,
+            )
+        {
+            let instance = InstanceId::MASTER;
+            self.handle_fetch(from, Fetch::Instance { instance, progress })?;
+        }
         Ok(())
     }
 }

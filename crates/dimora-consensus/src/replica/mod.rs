@@ -20,7 +20,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{Committee, NodeId, PeerMessage, ReplicaStatus, SecretKey, SignedRequest};
-use dimora_watchdog::Watchdog;
 
 use crate::agreement::Agreement;
 use crate::agreement::Instance;
@@ -53,18 +52,18 @@ pub struct ReplicaOptions {
 }
 
 pub struct Replica {
-    pub(crate) env: Environment,
+    env: Environment,
     timers: TimerTable,
-    pub(crate) peers: Peers,
-    pub(crate) lanes: Lanes,
-    pub(crate) agreement: Agreement,
-    pub(crate) watchdog: Watchdog,
-    pub(crate) replacement: Replacement,
-    pub(crate) outbox: Outbox,
+    peers: Peers,
+    lanes: Lanes,
+    agreement: Agreement,
+
+    replacement: Replacement,
+    outbox: Outbox,
     inbox: StatementInbox,
     execution: Execution,
-    pub(crate) mempool: Mempool,
-    pub(crate) committer: GroupCommitter,
+    mempool: Mempool,
+    committer: GroupCommitter,
     signer: StatementSigner,
     announcements: progress::Announcements,
     recovery: Recovery,
@@ -113,7 +112,7 @@ impl Replica {
                 .advance_views(&self.env, &self.lanes, &self.peers, &mut self.outbox);
         self.dispatch(notices);
         for id in self.env.committee.instances() {
-            let excess_latency = self.watchdog.get_excess_latency();
+            let excess_latency = self.replacement.get_excess_latency();
             let notices = self.agreement.advance_instance(
                 &self.env,
                 id,
@@ -123,7 +122,10 @@ impl Replica {
                 &mut self.outbox,
             );
             self.dispatch(notices);
-            if id.is_master() || !self.are_backup_votes_suspended(id) {
+            if !self
+                .replacement
+                .are_votes_suspended(id, &self.lanes, &self.agreement)
+            {
                 self.agreement.cast_votes(&self.env, id, &mut self.outbox);
             }
         }
@@ -213,8 +215,14 @@ impl Replica {
             let certificate = self.forwarder.poll_certificate(local);
             self.serve_messages(self.master().primary(), certificate);
         }
-        self.monitor_primaries();
-        self.resign_if_proposal_is_stale();
+        self.replacement.monitor_primaries(
+            &self.env,
+            &mut self.agreement,
+            &self.lanes,
+            &self.peers,
+            &self.committer,
+            &mut self.outbox,
+        );
         self.update_diagnosis();
         self.needs_advance = true;
     }
@@ -261,7 +269,10 @@ impl Core for Replica {
                 );
             }
             Input::BlockMismatch(height) => self.outbox.halt(HaltReason::Forked { height }),
-            Input::Resign => self.resign(),
+            Input::Resign => {
+                self.replacement
+                    .resign(&self.env, &mut self.agreement, &mut self.outbox)
+            }
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.announcements.first_block_height = height,
             Input::FoundingAuthorized => self.recovery.authorize_founding(),

@@ -87,7 +87,8 @@ impl Replica {
             && self.execution.is_busy(&self.env, &self.lanes)
             && self.is_quorum_ahead()
         {
-            self.resign();
+            self.replacement
+                .resign(&self.env, &mut self.agreement, &mut self.outbox);
         }
         // A recovery needs a number of group commits, so a tick without one costs the peer nothing.
         let sequence = self.signer.sequence();
@@ -187,7 +188,7 @@ impl Replica {
             ),
             instances: instances.collect(),
             nodes,
-            watchdog: self.watchdog.get_status(now.uptime),
+            watchdog: self.replacement.get_watchdog_status(now.uptime),
             is_measuring: true,
             problems: self.diagnosis.list_problems(),
         }

@@ -1,9 +1,6 @@
 //! Builds a [`Replica`] from what its disk holds.
 
-use std::time::Duration;
-
 use dimora_types::{Cut, DecodeError, RecoveredState, Role, Tip};
-use dimora_watchdog::Watchdog;
 
 use super::{Replica, ReplicaOptions, progress};
 use crate::agreement::Agreement;
@@ -74,13 +71,7 @@ impl Replica {
         let mut replica = Self {
             lanes,
             agreement: Agreement::new(&env, own, cut_policy),
-            watchdog: Watchdog::new(
-                config.watchdog.clone(),
-                &committee,
-                &cut.heights(),
-                now.uptime,
-            ),
-            replacement: Replacement::new(&committee),
+            replacement: Replacement::new(&env, &cut),
             outbox: Outbox::default(),
             inbox: StatementInbox::default(),
             execution: Execution::new(&env, recovered.last_proposal.as_deref()),
@@ -119,29 +110,12 @@ impl Replica {
     fn restore_records(&mut self, records: Vec<JournalRecord>) {
         self.agreement
             .restore_records(&self.env, &records, self.execution.delivery().height());
-        for record in records {
-            match record {
-                JournalRecord::Cooldown {
-                    remaining_ms,
-                    is_pending,
-                } => {
-                    let remaining = Duration::from_millis(remaining_ms);
-                    self.watchdog
-                        .restore_cooldown(remaining, is_pending, self.env.uptime());
-                }
-
-                JournalRecord::Proof(evidence) => self.set_proof(evidence),
-
-                _ => {}
-            }
-        }
         for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
             self.record_statement(statement);
         }
-        // R3: a successor has the new-view timeout until this node has accepted one of its proposals.
-        let (view, accepted) = (self.master().view(), self.master().get_accepted());
-        if view > accepted.map(|proposal| proposal.view).unwrap_or_default() {
-            self.watchdog.record_view(view.master, self.env.uptime());
-        }
+        let notices = self
+            .replacement
+            .restore_records(&self.env, &records, &self.agreement);
+        self.dispatch(notices);
     }
 }

@@ -1,0 +1,69 @@
+//! Tells the watchdog what happens to batches and proposals.
+
+use dimora_types::{Block, SignedBatch, SignedProposal};
+
+use super::Replacement;
+use crate::agreement::Agreement;
+use crate::environment::Environment;
+use crate::lanes::Lanes;
+
+impl Replacement {
+    pub fn record_batch(&mut self, batch: &SignedBatch) {
+        let transfer_count = batch.transfer_count() as u64;
+        let submitters = (batch.requests().iter()).filter_map(|it| it.submitter().as_bank());
+        let payees = batch.requests().iter().flat_map(|it| it.banks());
+        self.watchdog.record_batch(
+            batch.lane(),
+            batch.height(),
+            transfer_count,
+            submitters,
+            payees,
+        );
+    }
+
+    pub fn record_certified(&mut self, env: &Environment, lanes: &Lanes) {
+        self.watchdog
+            .record_certified(&lanes.get_certified_heights(), env.uptime());
+    }
+
+    /// Takes a master proposal that this node can vote for (W1).
+    pub fn record_proposal(&mut self, env: &Environment, proposal: &SignedProposal) {
+        self.watchdog
+            .record_proposal(&proposal.cut.heights(), env.uptime());
+    }
+
+    /// A commit of an earlier view is not credited to the current primary.
+    pub fn record_master_commit(
+        &mut self,
+        env: &Environment,
+        proposal: &SignedProposal,
+        agreement: &Agreement,
+    ) {
+        let heights = proposal.cut.heights();
+        if proposal.view < agreement.master().view() {
+            self.watchdog
+                .record_committed_cut(proposal.instance, &heights, env.uptime());
+        } else {
+            self.watchdog
+                .record_commit(proposal.instance, &heights, env.uptime());
+        }
+    }
+
+    /// The master is judged only on the batches that this node could prove to its primary.
+    pub fn record_backup_commit(
+        &mut self,
+        env: &Environment,
+        proposal: &SignedProposal,
+        lanes: &Lanes,
+    ) {
+        let pairs = proposal.cut.0.iter().zip(lanes.iter());
+        let heights = pairs.map(|(tip, lane)| tip.height.min(lane.certified().height));
+        let heights: Vec<_> = heights.collect();
+        self.watchdog
+            .record_commit(proposal.instance, &heights, env.uptime());
+    }
+
+    pub fn record_block(&mut self, env: &Environment, block: &Block) {
+        self.endorsements.forget_ordered(env, block);
+    }
+}
