@@ -9,6 +9,7 @@ mod api;
 mod budget;
 mod chain;
 mod config;
+mod diagnosis;
 mod environment;
 mod execution;
 mod group_commit;

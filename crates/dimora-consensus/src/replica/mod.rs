@@ -4,7 +4,6 @@
 //! in the order of a transfer's path: certify lanes, ack, vote, commit, deliver. The next group
 //! commit makes the results durable and sends them.
 
-mod diagnosis;
 mod group_commit;
 mod inspection;
 mod key_lease;
@@ -25,6 +24,7 @@ use crate::agreement::Agreement;
 use crate::agreement::Instance;
 use crate::api::{Admission, Core, CutPolicy, Effect, HaltReason, Input, Now};
 use crate::config::Config;
+use crate::diagnosis::Diagnosis;
 use crate::environment::Environment;
 use crate::execution::Execution;
 use crate::group_commit::GroupCommitter;
@@ -70,7 +70,7 @@ pub struct Replica {
     synchronizer: Synchronizer,
     server: FetchServer,
     forwarder: Forwarder,
-    diagnosis: diagnosis::Diagnosis,
+    diagnosis: Diagnosis,
 
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
     needs_advance: bool,
@@ -223,7 +223,15 @@ impl Replica {
             &self.committer,
             &mut self.outbox,
         );
-        self.update_diagnosis();
+        let local = LocalState {
+            env: &self.env,
+            peers: &self.peers,
+            lanes: &self.lanes,
+            agreement: &self.agreement,
+            execution: &self.execution,
+        };
+        self.diagnosis
+            .update_problems(local, &self.synchronizer, &mut self.outbox);
         self.needs_advance = true;
     }
 }

@@ -1,0 +1,139 @@
+//! Names the conditions that only an operator can end: a wrong clock, two processes with one key,
+//! blocks that the peers have pruned or lost, and a rule version that this release lacks.
+//!
+//! What a node says about itself needs the claims of f+1 peers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dimora_types::{NodeId, Problem, Progress, RuleVersion};
+
+use crate::api::{Event, HaltReason};
+use crate::local_state::LocalState;
+use crate::outbox::Outbox;
+use crate::sync::Synchronizer;
+use crate::tally::find_nth_highest;
+
+/// A condition is a problem once it has lasted this long. After a pause, for instance, the queued
+/// announcements make every peer's clock look slow.
+const MIN_DURATION: Duration = Duration::from_secs(2);
+
+/// How long a committed block may take to reach a log.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct Condition {
+    problem: Problem,
+    since: Duration,
+    is_reported: bool,
+}
+
+/// The conditions as of the last tick, by kind and node.
+#[derive(Debug, Default)]
+pub struct Diagnosis(BTreeMap<(&'static str, NodeId), Condition>);
+
+impl Diagnosis {
+    pub fn list_problems(&self) -> Vec<Problem> {
+        let reported = self.0.values().filter(|condition| condition.is_reported);
+        reported.map(|condition| condition.problem).collect()
+    }
+
+    /// Call it at each tick.
+    pub fn update_problems(
+        &mut self,
+        local: LocalState,
+        synchronizer: &Synchronizer,
+        outbox: &mut Outbox,
+    ) {
+        let uptime = local.env.uptime();
+        let previous = std::mem::take(&mut self.0);
+        for (node, problem) in find_conditions(local, synchronizer) {
+            let key = (problem.kind(), node);
+            let known = previous.get(&key);
+            let since = known.map_or(uptime, |condition| condition.since);
+            let is_reported = uptime >= since + MIN_DURATION;
+            if is_reported && known.is_some_and(|condition| !condition.is_reported) {
+                outbox.report(Event::ProblemFound(problem));
+            }
+            self.0.insert(
+                key,
+                Condition {
+                    problem,
+                    since,
+                    is_reported,
+                },
+            );
+        }
+        check_rule_version(local, outbox);
+    }
+}
+
+/// Halts if f+1 peers announce blocks of a rule version that this release lacks.
+fn check_rule_version(local: LocalState, outbox: &mut Outbox) {
+    let responsive = local.peers.get_responsive(local.env.uptime());
+    let versions = responsive.map(|(_, progress)| progress.rule_version);
+    if let Some(version) = find_nth_highest(versions, local.env.committee.weak_quorum())
+        && version > RuleVersion::CURRENT as u8
+        && let Err(error) = RuleVersion::try_from(version)
+    {
+        outbox.halt(HaltReason::RuleVersion(error));
+    }
+}
+
+fn count_claims(local: LocalState, is_claimed: impl Fn(&Progress) -> bool) -> usize {
+    let responsive = local.peers.get_responsive(local.env.uptime());
+    responsive
+        .filter(|(_, progress)| is_claimed(progress))
+        .count()
+}
+
+/// Returns each condition that holds now, with the node that it is about.
+fn find_conditions(local: LocalState, synchronizer: &Synchronizer) -> Vec<(NodeId, Problem)> {
+    let LocalState { env, peers, .. } = local;
+    let mut conditions = Vec::new();
+
+    let clocks = peers.read_clocks(env);
+    let peer_clocks = (peers.iter())
+        .filter_map(|(node, peer)| Some((node, peer.estimate_clock(env.node, env.now)?)));
+    for (node, clock) in peer_clocks.chain([(env.node, env.now.wall)]) {
+        if let Some(offset_ms) = clocks.find_clock_error_ms(clock) {
+            conditions.push((node, Problem::WrongClock { node, offset_ms }));
+        }
+    }
+
+    let mut duplicated_nodes = peers.list_duplicated_nodes(env.uptime());
+    let witness_count = count_claims(local, |it| it.duplicated_nodes.contains(&env.node));
+    if witness_count >= env.committee.weak_quorum() {
+        duplicated_nodes.push(env.node);
+    }
+    for node in duplicated_nodes {
+        conditions.push((node, Problem::DuplicateProcess { node }));
+    }
+
+    if is_next_block_pruned(local, synchronizer) || is_next_block_lost(local) {
+        let height = local.delivery().height() + 1;
+        conditions.push((env.node, Problem::BlockUnavailable { height }));
+    }
+    conditions
+}
+
+/// A peer that claims the next block and withholds it must not hide the cause. So it suffices
+/// that f+1 peers have pruned that block, and that no other has supplied it.
+fn is_next_block_pruned(local: LocalState, synchronizer: &Synchronizer) -> bool {
+    let next_height = local.delivery().height() + 1;
+    let pruned_count = count_claims(local, |it| it.first_block_height > next_height);
+    pruned_count >= local.env.committee.weak_quorum()
+        && synchronizer.block_sync().has_received_nothing()
+}
+
+/// Returns true if the next block is committed, and stays out of the logs of this node and of 2f peers.
+/// Restores that keep the journals can leave a block in none but the replaced directories.
+fn is_next_block_lost(local: LocalState) -> bool {
+    let LocalState { env, execution, .. } = local;
+    let height = local.delivery().height();
+    let is_overdue = local.delivery().committed_height() > height
+        && !execution.is_busy(env, local.lanes)
+        && env.uptime() >= execution.delivered_at() + DELIVERY_TIMEOUT;
+    let lacking_count = count_claims(local, |it| it.block_height <= height);
+    is_overdue && lacking_count + 1 >= env.committee.quorum()
+}
