@@ -20,3 +20,18 @@ impl<'a> LocalState<'a> {
         self.execution.delivery()
     }
 }
+
+/// Returns the [`LocalState`] of a replica. A method would borrow all of it, the outbox included.
+macro_rules! borrow_local_state {
+    ($replica:expr) => {
+        $crate::local_state::LocalState {
+            env: &$replica.env,
+            peers: &$replica.peers,
+            lanes: &$replica.lanes,
+            agreement: &$replica.agreement,
+            execution: &$replica.execution,
+        }
+    };
+}
+
+pub(crate) use borrow_local_state;

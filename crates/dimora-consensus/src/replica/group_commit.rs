@@ -6,126 +6,31 @@ use super::Replica;
 use crate::agreement::ProposalPacing;
 use crate::group_commit::PendingWork;
 use crate::journal::JournalRecord;
-use crate::timers::Timer;
+use crate::local_state::borrow_local_state;
 
 impl Replica {
     pub(super) fn get_commit_deadline(&self) -> Option<Duration> {
         if self.committer.is_in_flight() {
             return None;
         }
-        self.committer
-            .get_deadline(&self.env, &self.find_pending_work(), &self.outbox)
+        let work = self.find_pending_work();
+        self.committer.get_deadline(&self.env, &work, &self.outbox)
     }
 
     fn find_pending_work(&self) -> PendingWork {
-        let backups = self.agreement.backups().iter();
+        let Self { env, agreement, .. } = self;
+        let pacing = self.get_proposal_pacing();
+        let get_proposal_deadline =
+            |instance| agreement.get_proposal_deadline(env, instance, pacing, &self.lanes);
+        let backup_deadlines = agreement.backups().iter().filter_map(get_proposal_deadline);
+        let seal_deadline = self.mempool.get_seal_deadline(borrow_local_state!(self));
         PendingWork {
-            may_sign_statements: self.recovery.may_sign_statements(&self.env),
+            may_sign_statements: self.recovery.may_sign_statements(env),
             has_unchecked_statements: self.inbox.has_unchecked(),
-            master_proposal_at: self.agreement.get_proposal_deadline(
-                &self.env,
-                self.master(),
-                self.get_proposal_pacing(),
-                &self.lanes,
-            ),
-            paced_work_at: backups
-                .filter_map(|instance| {
-                    self.agreement.get_proposal_deadline(
-                        &self.env,
-                        instance,
-                        self.get_proposal_pacing(),
-                        &self.lanes,
-                    )
-                })
-                .chain(self.mempool.get_seal_deadline(self.get_local_state()))
-                .min(),
+            master_proposal_at: get_proposal_deadline(agreement.master()),
+            paced_work_at: backup_deadlines.chain(seal_deadline).min(),
             pacing_delay: self.peers.queues().get_pacing_delay(),
         }
-    }
-
-    pub(super) fn start_group_commit(&mut self) {
-        let work = self.find_pending_work();
-        if !self
-            .committer
-            .are_messages_due(&self.env, &work, &self.outbox)
-        {
-            return self.committer.persist_blocks(&self.env, &mut self.outbox);
-        }
-        if self
-            .mempool
-            .get_seal_deadline(self.get_local_state())
-            .is_some_and(|deadline| deadline <= self.env.uptime())
-        {
-            let notices = self
-                .mempool
-                .seal_batches(&self.env, &mut self.lanes, &mut self.outbox);
-            self.dispatch(notices);
-        }
-        if self.committer.permits_proposals(&self.env) {
-            self.agreement.propose_cuts(
-                &self.env,
-                self.get_proposal_pacing(),
-                &self.lanes,
-                &self.peers,
-                &mut self.outbox,
-            );
-        }
-        self.advance();
-        if self.outbox.is_halted() {
-            return;
-        }
-        let mut records = self.outbox.take_journal_records();
-        records.extend(self.agreement.take_journal_records());
-        if self.outbox.is_statement_due() && self.recovery.may_sign_statements(&self.env) {
-            let statement = self.signer.sign_statement(
-                &self.env,
-                &self.lanes,
-                &self.agreement,
-                &mut self.outbox,
-            );
-            self.restart_timer(Timer::StatementRepeat);
-            self.record_statement(statement.clone());
-            records.push(JournalRecord::Statement(statement));
-            records.extend(self.signer.build_withheld_record());
-        }
-        if self.committer.is_checkpoint_due(&self.env) {
-            let records = self.build_checkpoint();
-            self.recovery.record_checkpoint();
-            self.committer
-                .persist_checkpoint(&self.env, &records, &mut self.outbox);
-        } else {
-            self.committer
-                .persist_records(&self.env, &records, &mut self.outbox);
-        }
-    }
-
-    fn build_checkpoint(&self) -> Vec<JournalRecord> {
-        [
-            self.recovery
-                .build_floor_record(&self.lanes, &self.agreement),
-            self.replacement.build_cooldown_record(&self.env),
-        ]
-        .into_iter()
-        .chain(self.recovery.build_start_record())
-        .chain(self.replacement.build_proof_records(&self.agreement))
-        .chain(
-            self.peers
-                .get_statements()
-                .cloned()
-                .map(JournalRecord::Statement),
-        )
-        .chain(self.signer.build_withheld_record())
-        .chain(self.agreement.build_checkpoint())
-        .collect()
-    }
-
-    pub(super) fn handle_durable(&mut self) {
-        // A tick restores the role first, or the next group commit would carry no proposal or vote.
-        if self.committer.is_disk_stalled(self.env.uptime()) {
-            self.timers.expire(Timer::Tick);
-        }
-        self.recovery.handle_durable();
-        self.committer.handle_durable(&self.env, &mut self.outbox);
     }
 
     fn get_proposal_pacing(&self) -> ProposalPacing {
@@ -134,5 +39,61 @@ impl Replica {
             master_interval: self.replacement.get_proposal_interval(),
             sync_duration: self.committer.get_lasting_duration(),
         }
+    }
+
+    /// Batches and proposals are made just before the write, so that this node's own ack and vote for
+    /// them are in the same statement.
+    pub(super) fn start_group_commit(&mut self) {
+        let work = self.find_pending_work();
+        if !(self.committer).are_messages_due(&self.env, &work, &self.outbox) {
+            return self.committer.persist_blocks(&self.env, &mut self.outbox);
+        }
+        self.seal_batches();
+        self.propose_cuts();
+        self.advance();
+        if self.outbox.is_halted() {
+            return;
+        }
+        let mut records = self.outbox.take_journal_records();
+        records.extend(self.agreement.take_journal_records());
+        self.sign_due_statement(&mut records);
+        if self.committer.is_checkpoint_due(&self.env) {
+            let records = self.build_checkpoint();
+            self.recovery.record_checkpoint();
+            (self.committer).persist_checkpoint(&self.env, &records, &mut self.outbox);
+        } else {
+            (self.committer).persist_records(&self.env, &records, &mut self.outbox);
+        }
+    }
+
+    fn seal_batches(&mut self) {
+        let deadline = self.mempool.get_seal_deadline(borrow_local_state!(self));
+        if deadline.is_some_and(|deadline| deadline <= self.env.uptime()) {
+            let notices = (self.mempool).seal_batches(&self.env, &mut self.lanes, &mut self.outbox);
+            self.dispatch(notices);
+        }
+    }
+
+    fn propose_cuts(&mut self) {
+        let pacing = self.get_proposal_pacing();
+        let Self { env, outbox, .. } = self;
+        if self.committer.permits_proposals(env) {
+            (self.agreement).propose_cuts(env, pacing, &self.lanes, &self.peers, outbox);
+        }
+    }
+
+    /// Returns the journal records that still matter. `restore.rs` reads them.
+    fn build_checkpoint(&self) -> Vec<JournalRecord> {
+        let mut records = vec![
+            (self.recovery).build_floor_record(&self.lanes, &self.agreement),
+            self.replacement.build_cooldown_record(&self.env),
+        ];
+        records.extend(self.recovery.build_start_record());
+        records.extend(self.replacement.build_proof_records(&self.agreement));
+        let statements = self.peers.get_statements().cloned();
+        records.extend(statements.map(JournalRecord::Statement));
+        records.extend(self.signer.build_withheld_record());
+        records.extend(self.agreement.build_checkpoint());
+        records
     }
 }

@@ -72,7 +72,8 @@ impl Replica {
     }
 
     pub fn inspect_state(&self) -> Inspection {
-        let (master, stores) = (self.master(), self.lanes.iter().map(|lane| lane.store()));
+        let master = self.agreement.master();
+        let stores = self.lanes.iter().map(Lane::store);
         Inspection {
             role: self.env.role,
             has_quorum: self.env.has_quorum,

@@ -1,10 +1,11 @@
 //! Builds a [`Replica`] from what its disk holds.
 
-use dimora_types::{Cut, DecodeError, RecoveredState, Role, Tip};
+use dimora_types::{Cut, DecodeError, RecoveredState, Role};
 
-use super::{Replica, ReplicaOptions, progress};
+use super::{Replica, ReplicaOptions};
 use crate::agreement::Agreement;
 use crate::api::Now;
+use crate::diagnosis::Diagnosis;
 use crate::environment::Environment;
 use crate::execution::Execution;
 use crate::group_commit::GroupCommitter;
@@ -29,93 +30,77 @@ impl Replica {
         recovered: RecoveredState,
         now: Now,
     ) -> Result<Self, DecodeError> {
-        let ReplicaOptions {
-            config,
-            committee,
-            node,
-            key,
-            nonce,
-            cut_policy,
-        } = options;
-        let records = ((recovered.journal_records.iter())
-            .chain(&recovered.orphan_records)
-            .map(|bytes| JournalRecord::decode(bytes, &committee)))
-        .collect::<Result<Vec<JournalRecord>, _>>()?;
-        let mut peers = Peers::new(&committee);
-        // An orphan statement binds the node, but is never sent: it may ack batches that no disk holds.
-        for record in &records[..recovered.journal_records.len()] {
-            if let JournalRecord::Statement(statement) = record {
-                peers.record_statement(statement.clone());
-            }
-        }
-        let node_count = committee.node_count();
-        let own = (records.iter().rev()).find_map(|record| record.get_own_statement(node));
-        let shown = peers[node].statement().map(|it| it.content());
-        let signer = StatementSigner::new(own, shown);
-        let (tip, cut) = match &recovered.last_proposal {
-            Some(proposal) => (proposal.tip(), proposal.cut.clone()),
-            None => (Tip::GENESIS, Cut::genesis(node_count)),
-        };
-
         let env = Environment {
-            config: config.clone(),
-            committee: committee.clone(),
-            node,
-            key,
+            config: options.config,
+            committee: options.committee,
+            node: options.node,
+            key: options.key,
             now,
             role: Role::Starting,
             has_quorum: false,
             are_heartbeats_requested: false,
         };
-        let lanes = Lanes::new(&env, &cut, own, shown);
+        let records = (recovered.journal_records.iter())
+            .chain(&recovered.orphan_records)
+            .map(|bytes| JournalRecord::decode(bytes, &env.committee))
+            .collect::<Result<Vec<_>, _>>()?;
+
+        // An orphan statement binds the node, but is never sent: it may ack batches that no disk holds.
+        let binding = (records.iter().rev()).find_map(|record| record.get_own_statement(env.node));
+        let mut peers = Peers::new(&env.committee);
+        for record in &records[..recovered.journal_records.len()] {
+            if let JournalRecord::Statement(statement) = record {
+                peers.record_statement(statement.clone());
+            }
+        }
+        let shown = peers[env.node].statement().map(|it| it.content());
+
+        let last_proposal = recovered.last_proposal.as_deref();
+        let genesis_cut = Cut::genesis(env.committee.node_count());
+        let delivered = last_proposal.map_or(&genesis_cut, |proposal| &proposal.cut);
+        let execution = Execution::new(&env, last_proposal);
         let mut replica = Self {
-            lanes,
-            agreement: Agreement::new(&env, own, cut_policy),
-            replacement: Replacement::new(&env, &cut),
+            timers: TimerTable::new(&env.config),
             outbox: Outbox::default(),
+            committer: GroupCommitter::new(execution.delivery().height()),
+            lanes: Lanes::new(&env, delivered, binding, shown),
+            agreement: Agreement::new(&env, binding, options.cut_policy),
+            execution,
             inbox: StatementInbox::default(),
-            execution: Execution::new(&env, recovered.last_proposal.as_deref()),
+            signer: StatementSigner::new(binding, shown),
             mempool: Mempool::new(&env),
-            signer,
-            committer: GroupCommitter::new(tip.height),
-            announcements: progress::Announcements::default(),
-            recovery: Recovery::new(nonce, recovered.is_damaged, own.is_some()),
+            replacement: Replacement::new(&env, delivered),
+            recovery: Recovery::new(options.nonce, recovered.is_damaged, binding.is_some()),
             synchronizer: Synchronizer::new(&env),
             server: FetchServer::new(&env),
             forwarder: Forwarder::new(&env),
-            diagnosis: Default::default(),
-            timers: TimerTable::new(&config),
+            diagnosis: Diagnosis::default(),
             needs_advance: true,
-            env,
+            tick_sequence: 0,
+            first_block_height: 0,
             peers,
+            env,
         };
-        for batch in &recovered.pending_batches {
-            let notices = replica.lanes.restore_batch(&replica.env, batch.clone());
-            replica.dispatch(notices);
-        }
-        replica.recovery.restore_records(
-            &replica.env,
-            &recovered,
-            &records,
-            &mut replica.lanes,
-            &mut replica.agreement,
-        );
-        replica.restore_records(records);
+        replica.restore_components(&recovered, &records);
         // The driver may pass in blocks before its first poll. They must not share a group commit
         // with `UnconfirmedStart`, since a crash can leave a group commit in the log only.
         replica.start_group_commit();
         Ok(replica)
     }
 
-    fn restore_records(&mut self, records: Vec<JournalRecord>) {
-        self.agreement
-            .restore_records(&self.env, &records, self.execution.delivery().height());
+    fn restore_components(&mut self, recovered: &RecoveredState, records: &[JournalRecord]) {
+        for batch in &recovered.pending_batches {
+            let notices = self.lanes.restore_batch(&self.env, batch.clone());
+            self.dispatch(notices);
+        }
+        let Self { env, agreement, .. } = self;
+        (self.recovery).restore_records(env, recovered, records, &mut self.lanes, agreement);
+        agreement.restore_records(env, records, self.execution.delivery().height());
+        let notices = self.replacement.restore_records(env, records, agreement);
+        self.dispatch(notices);
+        // The statements come last, since an instance counts votes only for a chain that it holds.
         for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
             self.record_statement(statement);
         }
-        let notices = self
-            .replacement
-            .restore_records(&self.env, &records, &self.agreement);
-        self.dispatch(notices);
     }
 }

@@ -1,11 +1,14 @@
-//! Passes statements to the lanes and the instances.
+//! Passes the peers' statements and this node's own to the lanes and the instances.
 
 use std::sync::Arc;
 
-use dimora_types::{NodeId, SignedStatement};
+use dimora_types::{NodeId, PeerMessage, SignedStatement};
 
 use super::Replica;
+use crate::api::Recipient;
 use crate::environment::MessageResult;
+use crate::journal::JournalRecord;
+use crate::timers::Timer;
 
 impl Replica {
     pub(super) fn handle_statement(
@@ -44,5 +47,33 @@ impl Replica {
         self.agreement.record_votes(&statement);
         self.peers.record_statement(statement);
         self.needs_advance = true;
+    }
+
+    /// Sends this node's last statement again in case it was lost, unless a new one is on its way.
+    pub(super) fn repeat_statement(&mut self) {
+        let uptime = self.env.uptime();
+        if self.timers.is_expired(Timer::StatementRepeat, uptime)
+            && self.recovery.may_sign_statements(&self.env)
+            && !self.outbox.is_statement_due()
+            && self.committer.get_wait(uptime).is_zero()
+            && let Some(statement) = self.peers[self.env.node].statement()
+        {
+            let message = PeerMessage::Statement(statement.clone());
+            self.outbox.send_after_commit(Recipient::All, message);
+            self.restart_timer(Timer::StatementRepeat);
+        }
+    }
+
+    /// Signs a statement if one is due and allowed, and adds it to the journal `records`.
+    pub(super) fn sign_due_statement(&mut self, records: &mut Vec<JournalRecord>) {
+        let Self { env, outbox, .. } = self;
+        if !outbox.is_statement_due() || !self.recovery.may_sign_statements(env) {
+            return;
+        }
+        let statement = (self.signer).sign_statement(env, &self.lanes, &self.agreement, outbox);
+        self.restart_timer(Timer::StatementRepeat);
+        self.record_statement(statement.clone());
+        records.push(JournalRecord::Statement(statement));
+        records.extend(self.signer.build_withheld_record());
     }
 }

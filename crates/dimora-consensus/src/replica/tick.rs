@@ -1,0 +1,94 @@
+//! The tick, at which each component samples its conditions and checks its timeouts.
+
+use super::Replica;
+use crate::lanes::Backlog;
+use crate::local_state::borrow_local_state;
+use crate::timers::Timer;
+
+impl Replica {
+    /// The role comes first, since every later step reads it. The primaries are judged after the
+    /// fetches, so that a node asks for what it lacks before it complains (W5).
+    pub(super) fn handle_tick(&mut self) {
+        self.advance_recovery();
+        self.update_role();
+        self.sample_delays();
+        self.advance_epochs();
+        self.announce_progress();
+        self.repeat_statement();
+        self.limit_load();
+        self.synchronize_with_peers();
+        self.replacement.monitor_primaries(
+            &self.env,
+            &mut self.agreement,
+            &self.lanes,
+            &self.peers,
+            &self.committer,
+            &mut self.outbox,
+        );
+        let local = borrow_local_state!(self);
+        (self.diagnosis).update_problems(local, &self.synchronizer, &mut self.outbox);
+        self.needs_advance = true;
+    }
+
+    fn advance_recovery(&mut self) {
+        let notices = self.recovery.advance(
+            &self.env,
+            self.signer.sequence(),
+            &mut self.lanes,
+            &mut self.agreement,
+            &self.peers,
+            &mut self.outbox,
+        );
+        self.dispatch(notices);
+        if self.poll_timer(Timer::Probe) {
+            self.recovery.send_probes(&self.env, &mut self.outbox);
+        }
+    }
+
+    fn sample_delays(&mut self) {
+        let Self { env, peers, .. } = self;
+        peers.sample_delays(env, self.committer.get_sync_duration(env.uptime()));
+        let delivered_height = self.lanes.own(env).store().delivered().height;
+        let certification_time = peers.estimate_certification_time(env, delivered_height);
+        self.mempool.set_certification_time(certification_time);
+    }
+
+    fn advance_epochs(&mut self) {
+        let notices = (self.lanes).advance_epochs(&self.env, &self.peers, &mut self.outbox);
+        self.dispatch(notices);
+    }
+
+    /// Decides what this node verifies, acks and orders itself until the next tick.
+    fn limit_load(&mut self) {
+        let Self { env, lanes, .. } = self;
+        lanes.assign_verification(env, self.agreement.master().primary(), &self.peers);
+        let backlog = Backlog {
+            executed_height: self.execution.replies().executed_height(),
+            durable_height: self.committer.durable_height(),
+            certificate_delay: self.mempool.congestion().get_queueing_delay(env.uptime()),
+            write_delay: self.committer.get_wait(env.uptime()),
+        };
+        lanes.pace_acks(env, backlog);
+        self.mempool.release_held_resends(env, lanes);
+    }
+
+    fn synchronize_with_peers(&mut self) {
+        (self.synchronizer).fetch_blocks(borrow_local_state!(self), &mut self.outbox);
+        self.check_log();
+        (self.synchronizer).repair_gaps(borrow_local_state!(self), &mut self.outbox);
+        if self.poll_timer(Timer::Forwarding) {
+            let certificate = self.forwarder.poll_certificate(borrow_local_state!(self));
+            self.serve_messages(self.agreement.master().primary(), certificate);
+        }
+    }
+
+    fn check_log(&mut self) {
+        let Self { env, outbox, .. } = self;
+        let durable_height = self.committer.durable_height();
+        if self.timers.is_expired(Timer::LogCheck, env.uptime())
+            && (self.execution).request_log_check(env, durable_height, &self.agreement, outbox)
+        {
+            self.restart_timer(Timer::LogCheck);
+        }
+    }
+}
