@@ -60,7 +60,8 @@ impl JournalRecord {
     /// Refuses a record that would index a node, a lane or an instance that `committee` lacks.
     pub(crate) fn decode(bytes: &[u8], committee: &Committee) -> Result<Self, DecodeError> {
         let record = decode(bytes)?;
-        let (node_count, instance_count) = (committee.node_count(), committee.instance_count());
+        let node_count = committee.node_count();
+        let instance_count = committee.instance_count();
         let has_instance = |instance: InstanceId| instance.index() < instance_count;
         let fits_statement = |statement: &Statement| {
             (statement.acks.len(), statement.votes.len()) == (node_count, instance_count)

@@ -126,7 +126,8 @@ pub fn verify_evidence(
     let (proof, endorsements) = evidence.proof.split_endorsements();
     let is_endorsed = matches!(evidence.proof, Proof::Endorsed { .. });
     verdict.endorsers = find_endorsers(evidence, endorsements, committee)?;
-    let (found, required) = (verdict.endorsers.len(), committee.weak_quorum());
+    let found = verdict.endorsers.len();
+let required = committee.weak_quorum();
     let is_unconfirmed = is_endorsed && found < required;
     match proof {
         // Nothing shows when these complaints were live, so none may be present.
@@ -249,7 +250,8 @@ fn judge_complaints(
             return Err(EvidenceError::DuplicateSigner(complaint.signer()));
         }
     }
-    let (found, required) = (by_signer.len(), committee.quorum());
+    let found = by_signer.len();
+let required = committee.quorum();
     if found < required {
         return Err(EvidenceError::TooFewComplaints { found, required });
     }
@@ -279,7 +281,8 @@ fn add_findings(
     verdict: &mut Verdict,
 ) -> Result<(), EvidenceError> {
     by_signer.retain(|_, finding| is_violation(finding));
-    let (found, required) = (by_signer.len(), committee.weak_quorum());
+    let found = by_signer.len();
+let required = committee.weak_quorum();
     if found < required {
         return Err(EvidenceError::TooFewViolations { found, required });
     }

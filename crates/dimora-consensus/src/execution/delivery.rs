@@ -157,7 +157,8 @@ impl Delivery {
         lanes: &mut Lanes,
     ) -> Result<(), HaltReason> {
         self.rule_version = self.rule_version.max(proposal.rule_version);
-        let (mut tip, mut next) = (proposal.tip(), Some(proposal));
+        let mut tip = proposal.tip();
+        let mut next = Some(proposal);
         while let Some(proposal) = next.filter(|_| self.is_missing(tip.height)) {
             self.committed.insert(proposal.clone(), proof);
             mark_cut(lanes, proposal, proof);
@@ -172,7 +173,8 @@ impl Delivery {
 
     /// Compares a tip that a commit certificate covers with what the log or replies have supplied.
     fn confirm_tip(&mut self, tip: Tip, lanes: &mut Lanes) -> Result<(), HaltReason> {
-        let (height, known) = (tip.height, self.get_proposal(tip.height).cloned());
+        let height = tip.height;
+        let known = self.get_proposal(tip.height).cloned();
         let known_tip = known.as_ref().map(|proposal| proposal.tip());
         match known_tip.or((height == self.tip.height).then_some(self.tip)) {
             None => return Ok(()),

@@ -59,9 +59,10 @@ impl RateAccount {
 
     /// Returns the least rate that the lane would have without `limit`.
     fn estimate_demand(&self, limit: f64) -> f64 {
-        match self.has_credit() {
-            true => self.mean_rate,
-            false => self.mean_rate.max(limit),
+        if self.has_credit() {
+            self.mean_rate
+        } else {
+            self.mean_rate.max(limit)
         }
     }
 }

@@ -124,9 +124,10 @@ impl Clocks {
     ) -> bool {
         self.choose_proposal_time().is_some_and(|current| {
             // A choice above the own clock follows the attested time, by which voters judge.
-            let age = match current > self.own {
-                true => self.get_age(time),
-                false => Duration::ZERO,
+            let age = if current > self.own {
+                self.get_age(time)
+            } else {
+                Duration::ZERO
             };
             age.max(current.duration_since(time)) > MAX_AGE + allowance
                 || time.duration_since(current.max(self.own)) > MAX_SKEW + lead

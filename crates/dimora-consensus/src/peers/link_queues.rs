@@ -69,9 +69,10 @@ impl LinkQueues {
         self.samples.rotate_left(1);
         self.samples[0] = delay;
         self.delay = lowest.max(self.samples.into_iter().min().unwrap_or_default());
-        self.congested_for = match self.delay > CONGESTION_DELAY {
-            true => CONGESTION_DURATION,
-            false => self.congested_for.saturating_sub(tick_interval),
+        self.congested_for = if self.delay > CONGESTION_DELAY {
+            CONGESTION_DURATION
+        } else {
+            self.congested_for.saturating_sub(tick_interval)
         };
     }
 

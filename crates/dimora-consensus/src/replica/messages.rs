@@ -19,8 +19,8 @@ impl Replica {
         }
     }
 
-    /// A message for several components has a handler in `handlers.rs`. It dispatches each one's notices before
-    /// the next, since a later part of the message may be invalid.
+    /// A message for several components has a handler in `handlers.rs`. That dispatches the notices
+    /// of each part at once, since a later part may be invalid.
     fn route_message(&mut self, from: NodeId, message: PeerMessage) -> MessageResult<Notices> {
         let Self {
             env,

@@ -115,7 +115,8 @@ mod tests {
     #[test]
     fn only_a_fast_peer_gets_several_fetches_and_only_at_once() {
         for (answer_ms, is_fast) in [(5, true), (200, false)] {
-            let (mut flow_control, uptime) = (FlowControl::default(), Duration::from_secs(1));
+            let mut flow_control = FlowControl::default();
+            let uptime = Duration::from_secs(1);
             let id = flow_control.open_chain_fetch(Duration::ZERO);
             flow_control.close_fetch(id, Duration::from_millis(answer_ms));
             flow_control.open_chain_fetch(uptime);
@@ -132,7 +133,8 @@ mod tests {
 
     #[test]
     fn repeated_end_of_a_late_answer_closes_no_later_fetch() {
-        let (mut flow_control, uptime) = (FlowControl::default(), Duration::from_secs(60));
+        let mut flow_control = FlowControl::default();
+        let uptime = Duration::from_secs(60);
         let id = flow_control.open_chain_fetch(Duration::ZERO);
         assert!(flow_control.poll_overdue_fetch(uptime).is_some());
         assert!(flow_control.poll_overdue_fetch(uptime).is_none());

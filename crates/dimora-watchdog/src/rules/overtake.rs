@@ -50,7 +50,8 @@ pub fn judge_proposal(
         if overtake < BANK_OVERTAKE {
             continue;
         }
-        let (delay, batch_banks) = (lane.get_age(height, time), lane.get_banks(height));
+        let delay = lane.get_age(height, time);
+let batch_banks = lane.get_banks(height);
         let hold = Hold {
             lane: NodeId(index),
             height,

@@ -71,7 +71,8 @@ impl Instance {
     /// Awaits the ancestors of a base that this node has refused, since it may lack some.
     pub fn start_ancestry(&mut self, base: &SignedProposal) {
         if (self.get_open_ancestry()).is_none_or(|ancestry| ancestry.base != base.tip()) {
-            let (base, ancestor) = (base.tip(), base.parent);
+            let ancestor = base.parent;
+            let base = base.tip();
             self.base_ancestry = Some(Ancestry { base, ancestor });
         }
     }
@@ -98,7 +99,8 @@ impl Instance {
 
     /// Returns true if `descendant` is known to be `ancestor` or to extend it.
     fn is_ancestor(&self, ancestor: &SignedProposal, descendant: &SignedProposal) -> bool {
-        let (base, ancestor) = (descendant.tip(), ancestor.tip());
+        let base = descendant.tip();
+        let ancestor = ancestor.tip();
         let find_parent = |tip: &_| Some(self.proposals.find(*tip)?.parent);
         let parents = std::iter::successors(Some(descendant.parent), find_parent);
         let mut tips = [base].into_iter().chain(parents);

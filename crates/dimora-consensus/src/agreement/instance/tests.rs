@@ -85,21 +85,24 @@ fn start_view(
 
 #[test]
 fn flood_is_accepted_as_one_burst_and_then_at_150_heights_per_second() {
-    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, WINDOW));
+    let mut master = create_master();
+    let chain = build_chain(0, Tip::GENESIS, WINDOW);
     assert_eq!(offer_proposals(&mut master, &chain, 9000..=9000), 256);
     assert!((405..=407).contains(&offer_proposals(&mut master, &[], 9000..=10_000)));
 }
 
 #[test]
 fn new_view_has_no_burst() {
-    let (mut master, chain) = (create_master(), build_chain(1, Tip::GENESIS, WINDOW));
+    let mut master = create_master();
+    let chain = build_chain(1, Tip::GENESIS, WINDOW);
     start_view(&mut master, 1, None, 9000);
     assert!((15..=16).contains(&offer_proposals(&mut master, &chain, 9000..=9100)));
 }
 
 #[test]
 fn certified_heights_pass_at_once_and_empty_the_bucket_without_debt() {
-    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 2 * WINDOW));
+    let mut master = create_master();
+    let chain = build_chain(0, Tip::GENESIS, 2 * WINDOW);
     master.adopt_certificate(Phase::Commit, build_certificate(&chain[499]));
     assert_eq!(offer_proposals(&mut master, &chain, 9000..=9000), 500);
     assert!((515..=516).contains(&offer_proposals(&mut master, &[], 9000..=9100)));
@@ -107,7 +110,8 @@ fn certified_heights_pass_at_once_and_empty_the_bucket_without_debt() {
 
 #[test]
 fn prepare_certificate_opens_no_window() {
-    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 2 * WINDOW));
+    let mut master = create_master();
+    let chain = build_chain(0, Tip::GENESIS, 2 * WINDOW);
     master.adopt_certificate(Phase::Prepare, build_certificate(&chain[499]));
     assert_eq!(offer_proposals(&mut master, &chain, 0..=20_000), WINDOW);
     assert!(master.get_proposal_parent().is_none());
@@ -115,7 +119,8 @@ fn prepare_certificate_opens_no_window() {
 
 #[test]
 fn view_on_an_uncommitted_window_adds_one_height_until_that_is_committed() {
-    let (mut master, first_chain) = (create_master(), build_chain(0, Tip::GENESIS, WINDOW));
+    let mut master = create_master();
+    let first_chain = build_chain(0, Tip::GENESIS, WINDOW);
     start_view(&mut master, 1, first_chain.last(), 0);
     let chain = build_chain(1, first_chain.last().unwrap().tip(), 100);
     assert_eq!(offer_proposals(&mut master, &chain, 0..=5000), WINDOW + 1);
@@ -125,7 +130,8 @@ fn view_on_an_uncommitted_window_adds_one_height_until_that_is_committed() {
 
 #[test]
 fn proposal_that_the_node_has_voted_for_stays_until_it_is_logged() {
-    let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 9 * WINDOW));
+    let mut master = create_master();
+    let chain = build_chain(0, Tip::GENESIS, 9 * WINDOW);
     offer_proposals(&mut master, &chain[..10], 9000..=9000);
     master.insert_proposal(chain[10].clone());
     master.adopt_certificate(Phase::Commit, build_certificate(chain.last().unwrap()));
@@ -192,7 +198,8 @@ fn views_without_a_commit_stay_within_five_windows_of_proposals() {
 #[test]
 fn restart_keeps_no_proposal_below_the_log_and_the_lock() {
     for (logged_height, first_height) in [(50, 50), (200, 100)] {
-        let (mut master, chain) = (create_master(), build_chain(0, Tip::GENESIS, 110));
+        let mut master = create_master();
+        let chain = build_chain(0, Tip::GENESIS, 110);
         master.adopt_certificate(Phase::Prepare, build_certificate(&chain[99]));
         master.restore_proposals(chain, logged_height);
         let heights = master.proposals.get_journaled().map(|it| it.height());

@@ -208,7 +208,8 @@ impl Instance {
                 self.lock = Some(certificate);
             }
             Phase::Commit => {
-                let (view, height) = (proposal.view, proposal.height());
+                let view = proposal.view;
+                let height = proposal.height();
                 // No lock that extends the commit has a higher ancestor of an earlier view.
                 if self.id.is_master() && get_rank(self.committed()).0 < view {
                     self.proposals.drop_abandoned(view, height);

@@ -42,7 +42,8 @@ impl Lane {
         }
         let shown_ack = self.get_shown_ack();
         self.persist_restored_batches(writes);
-        let (root, previous) = (self.certified(), self.own_ack);
+        let root = self.certified();
+        let previous = self.own_ack;
         let last_height = self.tip().height.min(self.get_height_limit(config));
         for height in root.height.max(previous.stored.height) + 1..=last_height {
             let stored = self

@@ -140,7 +140,8 @@ impl Lane {
 
     /// Returns true if the lane has a use and room for `stored`.
     pub fn is_admissible(&self, stored: &StoredBatch, config: &Config) -> bool {
-        let (batch, height) = (&stored.batch, stored.batch.height());
+        let batch = &stored.batch;
+        let height = stored.batch.height();
         if height <= self.store.delivered().height || self.store.find(batch.tip()).is_some() {
             return false;
         }

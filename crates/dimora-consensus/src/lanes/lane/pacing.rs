@@ -81,7 +81,8 @@ impl Lane {
     /// Counts the operations that have waited for the master's commit for `HOLD_INTERVAL`. If they used
     /// up the share, later requests would get no certificate, and would wait for the next primary too.
     pub fn measure_held_operations(&mut self, uptime: Duration) -> usize {
-        let (certified_height, pacing) = (self.certified().height, &mut self.pacing);
+        let certified_height = self.certified().height;
+        let pacing = &mut self.pacing;
         if uptime >= pacing.sampled_at + HOLD_INTERVAL {
             pacing.sampled_heights = [pacing.sampled_heights[1], certified_height];
             pacing.sampled_at = uptime;
@@ -112,7 +113,8 @@ mod tests {
 
     #[test]
     fn each_resolution_counts_against_the_share_of_execution() {
-        let (key, cluster_id) = (SecretKey::from_seed([1; 32]), Digest::default());
+        let key = SecretKey::from_seed([1; 32]);
+        let cluster_id = Digest::default();
         let resolution = Resolution {
             key: TransferKey {
                 payer: BankId(2),

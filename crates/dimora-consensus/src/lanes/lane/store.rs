@@ -145,7 +145,8 @@ impl BatchStore {
 
     /// Stores a batch above the delivered tip, in place of any other at its height.
     pub fn insert(&mut self, stored: StoredBatch) {
-        let (tip, parent) = (stored.batch.tip(), stored.batch.parent());
+        let tip = stored.batch.tip();
+        let parent = stored.batch.parent();
         self.remove(tip.height);
         self.pending_bytes += stored.size_bytes;
         self.pending.insert(tip.height, stored);

@@ -31,7 +31,8 @@ fn create_lane() -> Lane {
 /// The ack floors of a recovery are bounds only if this holds.
 #[test]
 fn acks_stay_within_the_limit_above_the_committed_cut() {
-    let (mut lane, config) = (create_lane(), Config::default());
+    let mut lane = create_lane();
+    let config = Config::default();
     let limit = get_uncommitted_limit(&config);
     let acked_height = (0..limit + 10)
         .map(|_| extend_lane(&mut lane, &config))
@@ -43,7 +44,8 @@ fn acks_stay_within_the_limit_above_the_committed_cut() {
 
 #[test]
 fn acks_wait_while_the_outstanding_bytes_reach_the_limit() {
-    let (mut lane, config) = (create_lane(), Config::default());
+    let mut lane = create_lane();
+    let config = Config::default();
     assert_eq!(extend_lane(&mut lane, &config), 1);
     lane.pacing.limit.bytes = 2 * lane.measure_outstanding_load().bytes;
     assert_eq!(extend_lane(&mut lane, &config), 2);
@@ -122,7 +124,8 @@ fn lane_stores_one_batch_that_exceeds_its_whole_budget() {
 /// Only the parent lets the lane advance, so nothing else would free the child's bytes.
 #[test]
 fn child_that_arrives_first_and_fills_the_lane_does_not_exclude_its_parent() {
-    let (mut source, mut lane) = (create_lane(), create_lane());
+    let mut source = create_lane();
+    let mut lane = create_lane();
     let config = Config {
         lane_budget_bytes: 1,
         ..Config::default()

@@ -38,7 +38,8 @@ impl Fixture {
 
 #[test]
 fn standing_queue_limits_only_the_busiest_lane_whatever_its_batch_size() {
-    let (mut fixture, batch_sizes) = (Fixture::new(), [5, 10, 5, 200]);
+    let mut fixture = Fixture::new();
+    let batch_sizes = [5, 10, 5, 200];
     assert_eq!(fixture.run_lanes(0..5, batch_sizes, 50)[3], 8000);
     fixture.run_lanes(5..12, batch_sizes, 400);
     assert_eq!(

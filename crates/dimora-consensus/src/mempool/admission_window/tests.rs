@@ -39,10 +39,12 @@ impl Model {
             let mut count = 0;
             let banks = std::iter::repeat_n(0, BUSY_REQUEST_COUNT);
             for index in banks.chain((step % 10 == 0).then_some(1)) {
-                let (bank, bytes) = (BankId(index as u32 + 1), count * REQUEST_BYTES);
-                match (self.window).try_admit_request(Submitter::Bank(bank), REQUEST_BYTES, bytes) {
-                    true => count += 1,
-                    false => measurement.refusal_counts[index] += 1,
+                let bank = BankId(index as u32 + 1);
+                let bytes = count * REQUEST_BYTES;
+                if (self.window).try_admit_request(Submitter::Bank(bank), REQUEST_BYTES, bytes) {
+                    count += 1
+                } else {
+                    measurement.refusal_counts[index] += 1
                 }
             }
             measurement.admitted_count += count;

@@ -36,7 +36,8 @@ fn measure_time_to_truthful_fetch(claimed_count: u64, served_count: u64) -> Opti
     let mut env = create_environment(NodeId(12), 13);
     let mut peers = Peers::new(&env.committee);
     let mut timer = RepairTimer::new(&env.committee, env.node, 2 * TICK_INTERVAL);
-    let (mut own_height, mut source) = (0, None);
+    let mut own_height = 0;
+    let mut source = None;
     (0..400).map(|tick| tick * TICK_INTERVAL).find(|&uptime| {
         env.now.uptime = uptime;
         record_claim(&env, &mut peers, TRUTHFUL_PEER, 1000);
@@ -69,7 +70,8 @@ fn measure_longest_pause_of_correct_lane(answer_time: Duration) -> Duration {
     let mut timers = vec![timer; 5];
     let mut flow_controls = FlowControls::new(13);
     let mut answers = Vec::new();
-    let (mut fetched_at, mut longest_pause) = (Duration::from_secs(10), Duration::ZERO);
+    let mut fetched_at = Duration::from_secs(10);
+    let mut longest_pause = Duration::ZERO;
     for uptime in (0..2400).map(|tick| tick * TICK_INTERVAL) {
         env.now.uptime = uptime;
         for node in (0..12).map(NodeId) {
