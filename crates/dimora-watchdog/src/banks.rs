@@ -131,7 +131,7 @@ impl BankTable {
         mut update: impl FnMut(&mut BankStatistics),
     ) {
         let delay_ms = convert_to_ms(delay);
-let time_ms = convert_to_ms(time);
+        let time_ms = convert_to_ms(time);
         for &bank in banks.iter().filter(|bank| bank.0 <= self.max_bank_id) {
             let index = bank.0 as usize;
             if index >= self.banks.len() {
@@ -155,7 +155,7 @@ mod tests {
     #[test]
     fn new_primary_is_not_shown_with_the_delays_of_the_previous_one() {
         let mut table = BankTable::new(10);
-let time = Duration::from_secs(2);
+        let time = Duration::from_secs(2);
         table.record_held(&[BankId(3)], Duration::from_secs(1), time);
         assert_eq!(table.list_worst_banks(5, time).len(), 1);
         table.reset_view();

@@ -71,7 +71,11 @@ impl EvidenceFile {
     /// Returns true if a verified file rests on a revoked key, whose thief could have made it (T2).
     pub fn needs_revoked_key(&self, committee: &Committee) -> bool {
         let committee = committee.without_revoked_keys();
-        if self.is_attested() {  !self.attestations.iter().all(|it| it.verify(&committee)) } else {  self.verify(&committee).is_err() }
+        if self.is_attested() {
+            !self.attestations.iter().all(|it| it.verify(&committee))
+        } else {
+            self.verify(&committee).is_err()
+        }
     }
 
     /// Returns the verdict to show. That of a format 1 file may name a rule that fewer than f+1

@@ -127,7 +127,7 @@ pub fn verify_evidence(
     let is_endorsed = matches!(evidence.proof, Proof::Endorsed { .. });
     verdict.endorsers = find_endorsers(evidence, endorsements, committee)?;
     let found = verdict.endorsers.len();
-let required = committee.weak_quorum();
+    let required = committee.weak_quorum();
     let is_unconfirmed = is_endorsed && found < required;
     match proof {
         // Nothing shows when these complaints were live, so none may be present.
@@ -251,7 +251,7 @@ fn judge_complaints(
         }
     }
     let found = by_signer.len();
-let required = committee.quorum();
+    let required = committee.quorum();
     if found < required {
         return Err(EvidenceError::TooFewComplaints { found, required });
     }
@@ -282,7 +282,7 @@ fn add_findings(
 ) -> Result<(), EvidenceError> {
     by_signer.retain(|_, finding| is_violation(finding));
     let found = by_signer.len();
-let required = committee.weak_quorum();
+    let required = committee.weak_quorum();
     if found < required {
         return Err(EvidenceError::TooFewViolations { found, required });
     }

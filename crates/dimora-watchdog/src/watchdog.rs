@@ -243,7 +243,7 @@ impl Watchdog {
         let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
         let has_work = lanes.any(|(lane, committed)| lane.certified_height() > *committed);
         let is_in_cooldown = self.is_in_cooldown(now);
-let excess_latency = self.get_excess_latency();
+        let excess_latency = self.get_excess_latency();
         let current = (self.liveness_rules).record_sample(
             conditions,
             has_work,
@@ -362,7 +362,7 @@ let excess_latency = self.get_excess_latency();
         now: Duration,
     ) {
         let mut proposal_lag = Duration::ZERO;
-let mut commit_lag = Duration::ZERO;
+        let mut commit_lag = Duration::ZERO;
         for ((index, lane), committed) in (0..).zip(&self.lanes).zip(&self.committed_heights[0]) {
             let unproposed = lane.proposed_height.saturating_add(1);
             let uncommitted = committed.saturating_add(1);

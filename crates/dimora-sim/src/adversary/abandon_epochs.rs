@@ -6,7 +6,7 @@ use std::time::Duration;
 use dimora_consensus::Effect;
 use dimora_types::{Ack, Height, NodeId, PeerMessage, get_next_epoch_origin};
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 #[derive(Default)]
 pub struct AbandonEpochs {

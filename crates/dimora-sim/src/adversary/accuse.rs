@@ -10,7 +10,7 @@ use dimora_types::{
     BankId, Complaint, Evidence, Finding, NodeId, PeerMessage, Proof, Rule, Signed,
 };
 
-use super::{Behavior, Context};
+use super::behavior::{Behavior, Context};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 

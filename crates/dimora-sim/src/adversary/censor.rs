@@ -10,8 +10,8 @@ use dimora_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Behavior;
 use super::backlog::raise_to_required;
+use super::behavior::Behavior;
 
 /// A request matches if one of `payers` signed it or if it pays one of `payees`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use dimora_types::SignedRequest;
 
-use super::{Behavior, Context, Targets};
+use super::behavior::{Behavior, Context};
+use super::censor::Targets;
 
 /// At the limit, further requests are dropped.
 const MAX_HELD_REQUEST_COUNT: usize = 65_536;

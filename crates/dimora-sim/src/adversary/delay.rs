@@ -5,8 +5,8 @@ use std::time::Duration;
 use dimora_consensus::CutContext;
 use dimora_types::Height;
 
-use super::Behavior;
 use super::backlog::Backlog;
+use super::behavior::Behavior;
 
 pub struct Delay {
     delay: Duration,

@@ -13,7 +13,7 @@ use dimora_types::{
     SignedStatement, Timestamp, Tip, ViewChange,
 };
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 /// The number of elements of a fork that stay available for fetches.
 const MAX_FORK_LENGTH: usize = 256;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_types::{InstanceId, NodeId, PeerMessage, SignedStatement, Tip};
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 #[derive(Default)]
 pub struct FavorBackups {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use dimora_consensus::{Input, Recipient};
 use dimora_types::{BatchFilter, Fetch, FetchId, InstanceId, NodeId, PeerMessage};
 
+use super::behavior::{Behavior, Context, Verdict};
 use super::mutation::mutate_message;
-use super::{Behavior, Context, Verdict};
 
 const MAX_SAMPLE_COUNT: usize = 256;
 /// After a stall, the messages of at most this much time are sent at once.

@@ -12,7 +12,7 @@ use dimora_types::{
     ProbeResponse, Progress, Proposal, Reply, ReplySignature, hash_value,
 };
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 const MAX_RECENT_BLOCK_COUNT: usize = 64;
 const MAX_FORGED_BLOCK_COUNT: u16 = 4;

@@ -8,7 +8,8 @@ use std::time::Duration;
 use dimora_consensus::{Admission, Core, Effect, Envelope, Event, Input, Now, Recipient};
 use dimora_types::{PeerMessage, ReplicaStatus, SignedRequest};
 
-use super::{AdversaryHandle, Behavior, Context, Identity, Verdict};
+use super::behavior::{Behavior, Context, Identity, Verdict};
+use super::handle::AdversaryHandle;
 use crate::random::Random;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);

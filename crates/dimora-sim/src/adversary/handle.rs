@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use dimora_consensus::{CutContext, CutPolicy};
 use dimora_types::{Height, NodeId};
 
-use super::{Behavior, BehaviorSpec};
+use super::behavior::Behavior;
+use super::spec::BehaviorSpec;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BehaviorId(u64);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dimora_consensus::{Effect, Input};
 use dimora_types::{SignedRequest, decode, encode};
 
-use super::{Behavior, Context};
+use super::behavior::{Behavior, Context};
 
 const MAX_SAMPLE_COUNT: usize = 64;
 /// The probabilities per tick.

@@ -3,8 +3,8 @@
 use dimora_consensus::Recipient;
 use dimora_types::{NodeId, PeerMessage};
 
+use super::behavior::{Behavior, Context, Verdict};
 use super::mutation::mutate_message;
-use super::{Behavior, Context, Verdict};
 
 pub struct Mutate {
     pub probability: f64,

@@ -8,7 +8,7 @@ use dimora_types::{
     decode, encode,
 };
 
-use super::Identity;
+use super::behavior::Identity;
 use crate::random::Random;
 
 /// Returns a variation of `message`, or `None` if the variation does not decode.

@@ -9,7 +9,7 @@ use dimora_types::{
     InstanceView, NewView, NodeId, PeerMessage, Proposal, ProposalCertificate, Tip, decode,
 };
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 const MAX_LOCK_COUNT: usize = 4;
 const MAX_TIP_COUNT: usize = 1024;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use dimora_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::Behavior;
 use super::abandon_epochs::AbandonEpochs;
 use super::accuse::Accuse;
+use super::behavior::Behavior;
 use super::censor::{Censor, Targets};
 use super::censor_entry::CensorEntry;
 use super::coalition::{Coalition, CoalitionSpec};

@@ -5,8 +5,8 @@ use std::time::Duration;
 use dimora_consensus::CutContext;
 use dimora_types::Height;
 
-use super::Behavior;
 use super::backlog::raise_to_required;
+use super::behavior::Behavior;
 
 pub struct Stall {
     duration: Duration,

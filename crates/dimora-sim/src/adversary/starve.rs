@@ -3,7 +3,7 @@
 
 use dimora_types::{NodeId, PeerMessage};
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 pub struct Starve {
     /// The number of correct nodes that receive the proposals.

@@ -3,8 +3,8 @@
 use dimora_consensus::CutContext;
 use dimora_types::Height;
 
-use super::Behavior;
 use super::backlog::Backlog;
+use super::behavior::Behavior;
 
 pub struct Throttle {
     ratio: f64,

@@ -2,7 +2,7 @@
 
 use dimora_types::{NodeId, PeerMessage};
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 pub struct Unvotable;
 

@@ -3,7 +3,7 @@
 use dimora_consensus::Effect;
 use dimora_types::{NodeId, PeerMessage};
 
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 pub struct Withhold {
     pub targets: Vec<NodeId>,

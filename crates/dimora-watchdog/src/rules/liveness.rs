@@ -130,7 +130,11 @@ impl LivenessRules {
         if !has_work && !conditions.is_master_stalled {
             self.progress_at = time;
         }
-        let awaited_time = if is_in_cooldown {  conditions.awaited_latency * COMMIT_ROUND_COUNT } else {  Duration::ZERO };
+        let awaited_time = if is_in_cooldown {
+            conditions.awaited_latency * COMMIT_ROUND_COUNT
+        } else {
+            Duration::ZERO
+        };
         // The wait is bounded, because a node that recovers signs no view change.
         if let Some(takeover) = &mut self.takeover
             && conditions.is_awaiting_view_changes
@@ -145,7 +149,11 @@ impl LivenessRules {
         }
         let is_reconnecting = time < self.quorum_lost_at + RECONNECTION_GRACE;
         let disconnected_time = time - self.primary_connected_at;
-        let (disconnection, no_progress) = if is_in_cooldown {  (DISCONNECTION_IN_COOLDOWN, NO_PROGRESS_IN_COOLDOWN) } else {  (DISCONNECTION, NO_PROGRESS) };
+        let (disconnection, no_progress) = if is_in_cooldown {
+            (DISCONNECTION_IN_COOLDOWN, NO_PROGRESS_IN_COOLDOWN)
+        } else {
+            (DISCONNECTION, NO_PROGRESS)
+        };
         let allowance = excess_latency * PROPOSAL_ROUND_COUNT;
         let is_unreachable = match &mut self.takeover {
             Some(takeover)

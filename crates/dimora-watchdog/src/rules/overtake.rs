@@ -51,7 +51,7 @@ pub fn judge_proposal(
             continue;
         }
         let delay = lane.get_age(height, time);
-let batch_banks = lane.get_banks(height);
+        let batch_banks = lane.get_banks(height);
         let hold = Hold {
             lane: NodeId(index),
             height,

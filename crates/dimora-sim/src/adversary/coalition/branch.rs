@@ -8,7 +8,7 @@ use dimora_types::{
     Timestamp, Tip,
 };
 
-use crate::adversary::Context;
+use crate::adversary::behavior::Context;
 
 #[derive(Clone)]
 pub struct Branch {

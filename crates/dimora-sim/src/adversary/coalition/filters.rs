@@ -7,7 +7,7 @@ use dimora_types::{NodeId, PeerMessage};
 use super::lane_filler::LaneFiller;
 use super::member::Member;
 use super::strategy::Tactic;
-use crate::adversary::{Context, Verdict};
+use crate::adversary::behavior::{Context, Verdict};
 
 /// Returns true for the messages that spread the master's chain or end its view.
 fn is_master_message(message: &PeerMessage) -> bool {

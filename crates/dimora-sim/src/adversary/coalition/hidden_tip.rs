@@ -15,7 +15,7 @@ use dimora_types::{
 use super::forgery::sign_hidden_statements;
 use super::observer::Observer;
 use super::roster::Roster;
-use crate::adversary::Context;
+use crate::adversary::behavior::Context;
 
 pub struct HiddenTip {
     lane: NodeId,

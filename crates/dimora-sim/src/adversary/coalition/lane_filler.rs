@@ -13,7 +13,7 @@ use dimora_types::{
 
 use super::observer::Observer;
 use super::roster::Roster;
-use crate::adversary::Context;
+use crate::adversary::behavior::Context;
 
 /// A tick offers one transfer per this many bytes of the lane's budget: 786,000/s by default.
 const BUDGET_BYTES_PER_TRANSFER: usize = 800;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use dimora_types::{Digest, Height, PeerMessage, Progress, Role, ViewChange};
 
 use super::strategy::Lie;
-use crate::adversary::Context;
+use crate::adversary::behavior::Context;
 
 /// What a false claim adds to a height. It is beyond every window.
 const HEIGHT_EXCESS: Height = 1 << 20;

@@ -16,7 +16,7 @@ use super::roster::{CoalitionSpec, Roster};
 use super::statements::StatementSigner;
 use super::strategy::Tactic;
 use crate::adversary::accuse::Accuse;
-use crate::adversary::{Behavior, Context};
+use crate::adversary::behavior::{Behavior, Context};
 
 /// How long a new primary waits for the remaining view changes, which follow their senders' last votes.
 const VIEW_CHANGE_TIMEOUT: Duration = Duration::from_millis(100);

@@ -32,7 +32,7 @@ pub use self::roster::CoalitionSpec;
 pub use self::strategy::{
     Bases, HeldLanes, Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
 };
-use super::{Behavior, Context, Verdict};
+use super::behavior::{Behavior, Context, Verdict};
 
 pub(super) struct Coalition {
     spec: CoalitionSpec,

@@ -10,7 +10,7 @@ use super::hidden_tip::HiddenTip;
 use super::proposer::{Proposer, Scope};
 use super::roster::Roster;
 use super::strategy::{Ordering, Step, Term};
-use crate::adversary::Context;
+use crate::adversary::behavior::Context;
 
 /// How long a step waits for the correct nodes to do their part.
 const STEP_TIMEOUT: Duration = Duration::from_millis(400);

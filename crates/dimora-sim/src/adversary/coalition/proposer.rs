@@ -14,7 +14,7 @@ use super::forgery::NewViews;
 use super::observer::Observer;
 use super::roster::Roster;
 use super::strategy::{Bases, HeldLanes, Ordering, Receivers, Voting};
-use crate::adversary::Context;
+use crate::adversary::behavior::Context;
 
 /// What the moves of a primary act on.
 pub struct Scope<'a> {

@@ -7,7 +7,7 @@ use dimora_types::{BankId, Committee, Height, NodeId, SecretKey, View};
 use serde::{Deserialize, Serialize};
 
 use super::strategy::{Receivers, Strategy, Tactic, Term};
-use crate::adversary::{Context, Identity};
+use crate::adversary::behavior::{Context, Identity};
 
 /// All that a member needs. Members share no memory, so each holds every key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

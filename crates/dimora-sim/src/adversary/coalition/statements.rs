@@ -8,7 +8,7 @@ use dimora_types::{InstanceId, NodeId, SignedStatement, Statement, Tip, View, Vo
 use super::member::Member;
 use super::observer::get_master_votes;
 use super::strategy::Tactic;
-use crate::adversary::Context;
+use crate::adversary::behavior::Context;
 
 #[derive(Default)]
 pub struct StatementSigner {

@@ -16,7 +16,7 @@ use dimora_types::{
 
 use super::Signers;
 use super::archive::{Archive, Support};
-use crate::adversary::{Behavior, Context, Verdict};
+use crate::adversary::behavior::{Behavior, Context, Verdict};
 
 /// The share of the certificates whose missing votes are replaced by votes for something else.
 const SUBSTITUTION_PROBABILITY: f64 = 0.5;

@@ -11,7 +11,7 @@ use dimora_types::{
 };
 
 use super::Signers;
-use crate::adversary::{Behavior, Context};
+use crate::adversary::behavior::{Behavior, Context};
 
 const INTERVAL: Duration = Duration::from_millis(400);
 

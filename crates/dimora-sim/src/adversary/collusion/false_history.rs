@@ -13,7 +13,7 @@ use dimora_types::{
 };
 
 use super::Signers;
-use crate::adversary::{Behavior, Context};
+use crate::adversary::behavior::{Behavior, Context};
 
 /// A peer is behind if it lacks this many of the blocks that this node has executed.
 const MIN_LAG: Height = 3;

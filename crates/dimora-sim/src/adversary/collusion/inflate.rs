@@ -10,7 +10,7 @@ use dimora_types::{
 };
 
 use super::Signers;
-use crate::adversary::{Behavior, Context, Verdict};
+use crate::adversary::behavior::{Behavior, Context, Verdict};
 
 const TICKS_PER_S: u64 = 50;
 

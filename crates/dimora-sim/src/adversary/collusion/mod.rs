@@ -14,7 +14,7 @@ use self::assembler::Assembler;
 use self::false_evidence::FalseEvidence;
 use self::false_history::FalseHistory;
 use self::inflate::Inflate;
-use super::{Behavior, Context, Identity};
+use super::behavior::{Behavior, Context, Identity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Collusion {
