@@ -234,3 +234,6 @@ impl GroupCommitter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

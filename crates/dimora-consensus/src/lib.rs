@@ -1,25 +1,10 @@
 //! The agreement core: lanes, f+1 instances, replacement and recovery, with no clock, socket, disk
 //! or randomness of its own. `docs/protocol.md` gives the rules and the safety argument.
 //!
-//! [`Replica`] composes components that own their state. Each depends only on those in earlier rows:
-//!
-//! | module | owns |
-//! |---|---|
-//! | `environment`, `outbox`, `timers` | what all may read, what all emit, and the deadlines |
-//! | `group_commit` | the write in flight, and the disk's timing |
-//! | `peers` | the peers' statements, announcements, clocks and delays, and the key lease |
-//! | `lanes` | the batches, acks and certificates of every lane |
-//! | `agreement` | the proposals, votes and views of every instance |
-//! | `execution` | the committed proposals, the blocks and the replies |
-//! | `statements` | the unchecked statements, and this node's sequence number |
-//! | `mempool` | the admitted requests |
-//! | `replacement` | the watchdog, the complaints and the evidence |
-//! | `recovery` | the founding, the probe and the end of the floors |
-//! | `sync` | the outstanding fetches, and the budgets for answers |
-//! | `diagnosis` | the problems that need an operator |
-//!
-//! A method's parameters show which other components it reads or changes. What concerns a later row it
-//! returns as a notice (`notice.rs`).
+//! [`Replica`] composes components that own their state. Each calls only those before it in this order:
+//! `group_commit`, `peers`, `lanes`, `agreement`, `execution`, `statements`, `mempool`, `replacement`,
+//! `recovery`, `sync`, `diagnosis`. What concerns a later one it returns as a notice (`notice.rs`).
+//! `docs/architecture.md` says what each owns, and where to add a message or a rule.
 
 mod agreement;
 mod api;

@@ -129,10 +129,7 @@ impl<T> ConditionTimer<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const fn from_ms(milliseconds: u64) -> Duration {
-        Duration::from_millis(milliseconds)
-    }
+    use crate::testing::from_ms;
 
     #[test]
     fn only_the_tick_and_the_group_commit_wake_the_driver() {

@@ -10,6 +10,8 @@ mod instance;
 mod new_view;
 mod persistence;
 mod proposer;
+#[cfg(test)]
+mod tests;
 mod time;
 mod view_change;
 mod view_change_relay;

@@ -8,6 +8,8 @@ mod committed;
 mod delivery;
 mod replies;
 mod signing;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

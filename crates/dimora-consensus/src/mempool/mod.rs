@@ -9,6 +9,8 @@ mod congestion;
 mod queue;
 mod resends;
 mod sealing;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

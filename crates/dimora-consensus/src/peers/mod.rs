@@ -7,6 +7,8 @@ mod latency;
 mod link_queues;
 mod peer;
 mod processes;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Index;
 use std::sync::Arc;

@@ -11,6 +11,8 @@ mod floors;
 mod persistence;
 mod probe;
 mod responder;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

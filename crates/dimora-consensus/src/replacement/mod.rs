@@ -13,6 +13,8 @@ mod observations;
 mod persistence;
 mod proofs;
 mod resignation;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,6 +3,8 @@
 
 mod inbox;
 mod signer;
+#[cfg(test)]
+mod tests;
 
 pub use inbox::StatementInbox;
 pub use signer::StatementSigner;

@@ -12,6 +12,8 @@ mod forwarding;
 mod repair;
 mod repair_timer;
 mod server;
+#[cfg(test)]
+mod tests;
 mod tip_search;
 
 use dimora_types::{FetchId, NodeId, SignedBatch};

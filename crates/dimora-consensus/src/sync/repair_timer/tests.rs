@@ -1,33 +1,12 @@
-use std::sync::Arc;
-
-use dimora_types::{Progress, Role, Timestamp};
-
 use super::*;
 use crate::environment::Environment;
-use crate::testing::create_environment;
+use crate::testing::{create_environment, record_announcement};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const TRUTHFUL_PEER: NodeId = NodeId(5);
 
 fn record_claim(env: &Environment, peers: &mut Peers, node: NodeId, block_height: u64) {
-    let progress = Progress {
-        uptime_ms: 0,
-        clock: Timestamp::default(),
-        role: Role::Voting,
-        heartbeat_lanes: Vec::new(),
-        certified_heights: Vec::new(),
-        instances: Vec::new(),
-        block_height,
-        first_block_height: 0,
-        rule_version: 0,
-        process_id: 0,
-        duplicated_nodes: Vec::new(),
-        key_changes: Default::default(),
-        echoed_uptimes_ms: Vec::new(),
-        sync_ms: 0,
-    };
-    peers.set_connected(node, true);
-    peers.record_progress(env, node, Arc::new(progress));
+    record_announcement(env, node, peers, |it| it.block_height = block_height);
 }
 
 /// Four peers withdraw and renew their claims in turn. Each fetch from them yields
