@@ -170,6 +170,17 @@ tests:
 
   - interval: 10s
     input_series:
+      - { series: 'dimora_markers{instance="bad"}', values: 700+1x200 }
+      - { series: 'dimora_marker_limit{instance="bad"}', values: 1000x200 }
+      - { series: 'dimora_markers{instance="good"}', values: 700+1x200 }
+      - { series: 'dimora_marker_limit{instance="good"}', values: 2000x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraMarkersNearLimit",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
       - { series: 'dimora_invalid_messages_total{peer="3",instance="bad"}', values: 0x190 2x10 }
       - { series: 'dimora_invalid_messages_total{peer="3",instance="good"}', values: 2x200 }
     promql_expr_test:

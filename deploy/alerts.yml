@@ -156,6 +156,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps hitting its limit {{ $labels.limit }}"
 
+      - alert: DimoraMarkersNearLimit
+        expr: dimora_markers > 0.8 * dimora_marker_limit
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has used 80% of the ledger's records for undated transfers"
+
       - alert: DimoraInvalidMessages
         expr: increase(dimora_invalid_messages_total[10m]) > 0
         labels: { severity: warning }

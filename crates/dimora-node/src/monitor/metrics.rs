@@ -26,6 +26,8 @@ pub struct Metrics {
     pub execution_delay_ms: Limit,
     pub executed_requests: Counter,
     pub executed_transfers: Counter,
+    pub marker_count: Gauge,
+    pub marker_limit: Gauge,
     pub refusals: RefusalCounters,
     pub complaints: LabelledCounter,
     pub outdated_disk_events: Counter,
@@ -67,6 +69,11 @@ impl Metrics {
             executed_transfers: builder.create(
                 "executed_transfers",
                 "Transfers executed, rejections and repeats included",
+            ),
+            marker_count: builder.create("markers", "Permanent records of undated transfers"),
+            marker_limit: builder.create(
+                "marker_limit",
+                "The number of markers from which a bank can get date_required",
             ),
             refusals: RefusalCounters::new(
                 builder.create("refusals", "Refused requests and queries"),

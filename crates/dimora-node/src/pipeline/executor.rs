@@ -12,6 +12,7 @@ use crate::error::NodeError;
 use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
 use crate::maintenance::wait_for_repair;
+use crate::monitor::metrics::Metrics;
 
 /// The core stops acking and delivering while execution is behind, which bounds the queue.
 /// Dropping this handle writes a checkpoint and ends the thread.
@@ -38,6 +39,7 @@ pub fn spawn_executor(
     let mut execute_blocks = move || -> Result<(), NodeError> {
         let metrics = &context.metrics;
         context.command_inbox.record_ledger(&executor, Vec::new());
+        report_markers(metrics, &executor);
         let mut next = None;
         while let Some((block, queued_at)) = next.take().or_else(|| blocks.recv().ok()) {
             if let Some(marker) = ledger_marker.take() {
@@ -62,6 +64,7 @@ pub fn spawn_executor(
                 .executed_transfers
                 .inc_by(block.transfer_count() as u64);
             metrics.service.record_block(&executed);
+            report_markers(metrics, &executor);
 
             // A new key is honoured before any receipt of this block reports the change.
             let directory = executor.ledger().directory();
@@ -85,4 +88,11 @@ pub fn spawn_executor(
         result => result,
     })?;
     Ok(BlockQueue(sender))
+}
+
+fn report_markers(metrics: &Metrics, executor: &Executor) {
+    let usage = executor.ledger().get_marker_usage();
+    let to_gauge = |count| i64::try_from(count).unwrap_or(i64::MAX);
+    metrics.marker_count.set(to_gauge(usage.count));
+    metrics.marker_limit.set(to_gauge(usage.limit));
 }

@@ -75,6 +75,10 @@ async fn metrics_count_transfers_and_refusals() {
         ("dimora_refusals_total{cause=\"not_authorized\"}", 1.0),
         ("dimora_limit_usage{limit=\"pending_bytes\",peer=\"\"}", 0.0),
         ("dimora_quorum_nodes", 3.0),
+        (
+            "dimora_marker_limit",
+            dimora_ledger::DEFAULT_MARKER_LIMIT as f64,
+        ),
     ] {
         assert_eq!(read_metric(&cluster, 0, series).await, expected, "{series}");
     }
