@@ -59,12 +59,13 @@ fn draw_bank(bank_count: u32) -> BankId {
     BankId(f64::from(bank_count).powf(rand::random()) as u32)
 }
 
-fn build_request(cluster: &TestCluster, bank_count: u32, size: u32) -> Vec<u8> {
+fn build_request(cluster: &TestCluster, bank_count: u32, size: u32, has_checks: bool) -> Vec<u8> {
     let payer = draw_bank(bank_count);
     let reference = Reference::new(&"r".repeat(32)).expect("the reference is valid");
     let payees = std::iter::repeat_with(|| draw_bank(bank_count)).filter(|payee| *payee != payer);
     let transfers = payees.take(size as usize).map(|payee| Transfer {
         reference: reference.clone(),
+        repeat_checks: has_checks.then(draw_checks).unwrap_or_default(),
         ..Transfer::new(
             TransferId::generate(),
             payee,
@@ -73,13 +74,25 @@ fn build_request(cluster: &TestCluster, bank_count: u32, size: u32) -> Vec<u8> {
             TIME,
         )
     });
-    encode(&cluster.sign_request(
-        Submitter::Bank(payer),
-        &Operation::Transfers(transfers.collect()),
-    ))
+    encode(&cluster.sign_call(payer, 0, &Operation::Transfers(transfers.collect())))
 }
 
-fn measure_workload(bank_count: u32, request_size: u32, block_transfer_count: u32) {
+/// The checks of a CSV row with a text id and no date, which are the most expensive ones.
+fn draw_checks() -> RepeatChecks {
+    let guards = [GuardMode::AnyOutcome, GuardMode::OnSuccess];
+    RepeatChecks {
+        is_undated: true,
+        guards: guards.map(|mode| Some(Guard::new(&rand::random::<u128>(), "", mode))),
+        customer_digest: None,
+    }
+}
+
+fn measure_workload(
+    bank_count: u32,
+    request_size: u32,
+    block_transfer_count: u32,
+    has_checks: bool,
+) {
     let cluster = TestCluster::new(13, bank_count);
     let mut ledger = Ledger::new(&cluster.file);
     let (mut decode_time, mut execute_time) = (Duration::ZERO, Duration::ZERO);
@@ -91,7 +104,7 @@ fn measure_workload(bank_count: u32, request_size: u32, block_transfer_count: u3
     let (mut byte_count, mut parent) = (0, Some(first_block));
     for _ in 0..BLOCK_COUNT {
         let encodings: Vec<_> = (0..block_transfer_count / request_size)
-            .map(|_| build_request(&cluster, bank_count, request_size))
+            .map(|_| build_request(&cluster, bank_count, request_size, has_checks))
             .collect();
         byte_count += encodings.iter().map(Vec::len).sum::<usize>();
 
@@ -119,8 +132,13 @@ fn measure_workload(bank_count: u32, request_size: u32, block_transfer_count: u3
     }
     let transfer_count = BLOCK_COUNT * block_transfer_count;
     println!(
-        "{bank_count} banks, {request_size} per request, {block_transfer_count} per block: \
+        "{bank_count} banks, {request_size} per request, {block_transfer_count} per block{}: \
          {} B, decode {:?}, execute {:?} per transfer; snapshot {} B",
+        if has_checks {
+            ", undated with two guards"
+        } else {
+            ""
+        },
         byte_count / transfer_count as usize,
         decode_time / transfer_count,
         execute_time / transfer_count,
@@ -188,7 +206,8 @@ fn main() {
         (24_000, 1, 1),
         (24_000, 1, 800),
     ] {
-        measure_workload(bank_count, request_size, block_transfer_count);
+        measure_workload(bank_count, request_size, block_transfer_count, false);
     }
+    measure_workload(2400, 100, 10_000, true);
     [1, 64].into_iter().for_each(measure_reservations);
 }
