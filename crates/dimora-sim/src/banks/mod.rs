@@ -1,6 +1,7 @@
 //! The member banks and the operators: what they request, and what they still wait for.
 
 mod administration;
+mod checks;
 mod workload;
 
 use std::ops::RangeInclusive;

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{
     AdminAction, Amount, BankId, ClusterFile, Currency, Decision, Digest, Operation, Outcome,
-    Query, Reference, Resolution, SecretKey, SignedRequest, Submitter, Timestamp, Transfer,
-    TransferId, TransferKey,
+    Query, Reference, RequestNonce, Resolution, SecretKey, SignedRequest, Submitter, Timestamp,
+    Transfer, TransferId, TransferKey,
 };
 
 use super::administration::Administration;
+use super::checks::{derive_checks, derive_pin_request};
 use super::{Load, Mix};
 use crate::random::Random;
 
@@ -47,16 +48,26 @@ impl Workload {
         submitter: Submitter,
         operation: &Operation,
     ) -> Arc<SignedRequest> {
+        self.sign_with_nonce(submitter, None, operation)
+    }
+
+    fn sign_with_nonce(
+        &mut self,
+        submitter: Submitter,
+        nonce: Option<RequestNonce>,
+        operation: &Operation,
+    ) -> Arc<SignedRequest> {
         let key = self
             .keys
             .entry(submitter)
             .or_insert_with(|| derive_test_key(submitter));
-        let request = match operation {
-            // The simulated cluster has format version 1, in which a command needs a nonce.
-            Operation::Admin(_) => {
-                SignedRequest::sign_with_nonce(&self.cluster_id, submitter, key, [0; 8], operation)
+        // The simulated cluster has format version 1, in which a command needs a nonce.
+        let is_command = matches!(operation, Operation::Admin(_));
+        let request = match nonce.or(is_command.then_some([0; 8])) {
+            Some(nonce) => {
+                SignedRequest::sign_with_nonce(&self.cluster_id, submitter, key, nonce, operation)
             }
-            _ => SignedRequest::sign(&self.cluster_id, submitter, key, operation),
+            None => SignedRequest::sign(&self.cluster_id, submitter, key, operation),
         };
         Arc::new(request.expect("the workload stays within the limits on a request"))
     }
@@ -72,7 +83,14 @@ impl Workload {
                 (Submitter::Bank(bank), Operation::Transfers(transfers))
             }
             Mix::Reads => (Submitter::Bank(bank), self.build_query(Query::Accounts)),
-            Mix::AllOperations => self.draw_any_operation(bank, load, now),
+            Mix::AllOperations => {
+                let (submitter, operation) = self.draw_any_operation(bank, load, now);
+                // Two of three requests have a nonce, as those of the client library do.
+                let nonce = (!self.request_count.is_multiple_of(3)
+                    || matches!(operation, Operation::Pin(_)))
+                .then_some(self.request_count.to_le_bytes());
+                return self.sign_with_nonce(submitter, nonce, &operation);
+            }
         };
         self.sign_request(submitter, &operation)
     }
@@ -142,7 +160,11 @@ impl Workload {
             (0..=1, _) if let Some(command) = self.administration.draw_command() => {
                 return (Submitter::Operator(0), Operation::Admin(command));
             }
-            (2..=4, _) => (bank, self.build_query(Query::Accounts)),
+            (4, _) => {
+                let request = derive_pin_request(self.random.draw_bytes(), now);
+                (bank, Operation::Pin(request))
+            }
+            (2..=3, _) => (bank, self.build_query(Query::Accounts)),
             (5, Some((payer, transfer))) => {
                 let query = Query::Transfer(TransferKey {
                     payer,
@@ -170,6 +192,7 @@ impl Workload {
                 transfer.amount.0 += u64::from(self.random.draw_bool(0.25));
                 transfer.created_at = self.random.choose_value(&[transfer.created_at, now]);
                 transfer.is_linked = false;
+                transfer.repeat_checks.is_undated ^= self.request_count.is_multiple_of(4);
                 (
                     payer,
                     Operation::Transfers(vec![transfer, self.draw_transfer(payer, load, now)]),
@@ -214,6 +237,7 @@ impl Workload {
         has_successor: bool,
     ) -> Transfer {
         let mut transfer = self.draw_transfer(payer, load, now);
+        transfer.repeat_checks = derive_checks(transfer.id);
         let random = &mut self.random;
         // Large amounts exhaust accounts, so that outcomes depend on the order of execution.
         transfer.amount.0 *= random.choose_value(&[0, 1, 1, 1000, 1000, 500_000, 500_000, 500_000]);

@@ -14,6 +14,7 @@ use dimora_types::{
 
 use super::balances::BalanceModel;
 use super::members::append_update;
+use super::repeats::RepeatModel;
 use crate::violation::{CheckResult, Property, require};
 
 /// How far ledger time may be ahead of the fastest clock of any correct node.
@@ -43,6 +44,7 @@ pub struct History {
     ledger: Ledger,
     store: MemoryStore,
     balances: BalanceModel,
+    repeats: RepeatModel,
     /// Each signature is verified once per simulation, not once per node.
     valid_signatures: HashSet<(Digest, Signature)>,
 }
@@ -56,6 +58,7 @@ impl History {
             ledger: Ledger::new(cluster),
             store: MemoryStore::default(),
             balances: BalanceModel::new(cluster),
+            repeats: RepeatModel::default(),
             valid_signatures: HashSet::new(),
         }
     }
@@ -268,6 +271,7 @@ impl History {
             // An id stays protected for its window of true time, whatever the nodes' clocks show.
             self.balances
                 .apply_outcome(request, outcome, self.ledger.time().min(true_time))?;
+            self.repeats.apply_outcome(request, outcome)?;
             if matches!(outcome, Outcome::Admin(Ok(_))) {
                 self.record_key_command(request, block);
             }

@@ -5,6 +5,7 @@ mod balances;
 mod evidence;
 mod history;
 mod members;
+mod repeats;
 mod retention;
 mod rollback;
 mod signatures;

@@ -102,7 +102,8 @@ fn workload_covers_every_ledger_operation() -> TestResult {
     let expected = "Transfers Accounts Transfer Bank AdminSequence Admin EvidenceRecorded \
         RegisterBank SuspendBank ResumeBank SetBankKey Fund Withdraw SetCreditLimit SetOperators \
         settled pending duplicate insufficient_funds id_conflict expired rejected_by_payee \
-        linked_transfer_failed payer_suspended reservation release funding withdrawal";
+        linked_transfer_failed payer_suspended reservation release funding withdrawal \
+        Pins similar_id";
     let missing: Vec<_> = expected
         .split_whitespace()
         .filter(|name| !seen.contains(*name))
