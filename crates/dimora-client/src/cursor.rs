@@ -200,6 +200,7 @@ mod tests {
             currency: Currency::EUR,
             balance: Balance(5000),
             reference: Reference::EMPTY,
+            extras: Default::default(),
         };
         let cursor = Cursor([(Currency::EUR, Position::from_entry(&account, &entry))].into());
         assert_eq!(cursor.to_string(), "EUR:12-31c14cf4cb9046e2c33acf6c");

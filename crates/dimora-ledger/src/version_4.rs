@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Hasher, RetentionRule, RuleVersion, Timestamp};
 
+use crate::details_keys::DetailsKeys;
 use crate::id_log::IdLog;
 use crate::ledger::Ledger;
 use crate::limits::MAX_PENDING_TIMEOUT;
@@ -13,6 +14,7 @@ pub(crate) struct Version4State {
     /// The last `retain_until` of the transfers from earlier rules, or `None` if there was none.
     unguarded_until: Option<Timestamp>,
     pub permanent: PermanentState,
+    pub details_keys: DetailsKeys,
     /// `None` until a command replaces the rule of the cluster file.
     pub retention_rule: Option<RetentionRule>,
 }
@@ -22,7 +24,8 @@ impl Version4State {
         hasher
             .add(&self.unguarded_until)
             .add(&self.retention_rule)
-            .add(&self.permanent.compute_digest());
+            .add(&self.permanent.compute_digest())
+            .add(&self.details_keys.compute_digest());
     }
 }
 

@@ -33,6 +33,12 @@ struct Arguments {
     requests_per_block: u64,
     #[arg(long)]
     time_ordered_ids: bool,
+    /// Flags each transfer as undated, so that it writes a marker.
+    #[arg(long)]
+    undated: bool,
+    /// Gives each transfer the two guards of a text id.
+    #[arg(long)]
+    guards: bool,
     /// Executes blocks without logging them, to fit many ids on a small disk.
     #[arg(long)]
     skip_log: bool,
@@ -89,6 +95,13 @@ impl Workload<'_> {
             let transfer = Transfer::new(id.into(), payee, amount, Currency::EUR, time);
             transfers.extend((payee != payer).then_some(Transfer {
                 reference: reference.clone(),
+                repeat_checks: RepeatChecks {
+                    is_undated: self.arguments.undated,
+                    guards: [GuardMode::AnyOutcome, GuardMode::OnSuccess].map(|mode| {
+                        (self.arguments.guards).then(|| Guard::new(&(id, mode as u8), &id, mode))
+                    }),
+                    customer_digest: None,
+                },
                 ..transfer
             }));
         }

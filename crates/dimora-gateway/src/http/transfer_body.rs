@@ -76,6 +76,8 @@ impl TransferBody {
             payee: *(payees.get(self.payee.as_str()))
                 .ok_or_else(|| ApiError::from_unknown_bank("payee", &self.payee))?,
             repeat_checks: RepeatChecks::NONE,
+            details: None,
+            return_of: None,
         };
         Ok(id.complete_transfer(transfer, created_at))
     }

@@ -121,6 +121,7 @@ fn build_statement(format: StatementFormat) -> String {
         currency: Currency::EUR,
         balance: Balance(-150),
         reference: "=A(\"<b>\",1)".parse().unwrap(),
+        extras: Default::default(),
     };
     let mut builder = StatementBuilder::new(format, &summary);
     let reservation = AccountEntry {

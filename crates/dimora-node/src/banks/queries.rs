@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use dimora_consensus::Input;
 use dimora_storage::Reader;
 use dimora_types::{
-    Answer, Evidence, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT, NodeMessage,
-    NodeQuery, PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View, measure_encoded_len,
+    Answer, EntryExtras, Evidence, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT,
+    NodeMessage, NodeQuery, PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View,
+    measure_encoded_len,
 };
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -20,6 +21,9 @@ use super::outbox::Outbox;
 use super::quota::Quota;
 use crate::context::Context;
 use crate::takeover::find_takeover;
+
+/// A client of an earlier wire version cannot decode the extras that another bank's transfer adds.
+const ENTRY_EXTRAS_VERSION: u16 = 3;
 
 /// The disk queries that may wait or run, for all registered keys and again for all others.
 const MAX_DISK_QUERY_COUNT: usize = 512;
@@ -43,6 +47,8 @@ pub struct QueryService {
 pub struct QuerySession {
     service: Arc<QueryService>,
     key: PublicKey,
+    /// The wire version of the connection.
+    version: u16,
     outbox: Outbox,
     buffers: BufferAccount,
     queue_slots: Arc<Semaphore>,
@@ -119,12 +125,14 @@ impl QuerySession {
     pub fn new(
         service: Arc<QueryService>,
         key: PublicKey,
+        version: u16,
         outbox: Outbox,
         buffers: BufferAccount,
     ) -> Self {
         Self {
             service,
             key,
+            version,
             outbox,
             buffers,
             queue_slots: Arc::new(Semaphore::new(MAX_CONNECTION_QUERY_COUNT)),
@@ -205,8 +213,12 @@ impl QuerySession {
                         range.entry_count
                     )));
                 }
+                let reads_extras = self.version >= ENTRY_EXTRAS_VERSION;
                 self.spawn_query(id, quota, async move {
-                    let entries = service.disk.read_history(&member, range).await?;
+                    let mut entries = service.disk.read_history(&member, range).await?;
+                    if !reads_extras {
+                        (entries.iter_mut()).for_each(|entry| entry.extras = EntryExtras::NONE);
+                    }
                     service
                         .context
                         .check_agreement(entries.last().map_or(0, |entry| entry.height))?;

@@ -106,12 +106,18 @@ pub async fn run(
     } else {
         MAX_ANONYMOUS_FRAME_BYTES
     };
-    let Connection { reader, writer, .. } = incoming.admit(max_frame_bytes).await?;
+    let Connection {
+        reader,
+        writer,
+        version,
+        ..
+    } = incoming.admit(max_frame_bytes).await?;
     let mut reader = ChargedReader::new(reader, buffers.clone());
     let (outbox, mut responses) = Outbox::create(service.outbox_limit.clone());
     let queries = QuerySession::new(
         service.queries.clone(),
         key,
+        version,
         outbox.clone(),
         buffers.clone(),
     );

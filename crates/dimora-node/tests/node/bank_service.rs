@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use dimora_transport::TransportError;
+use dimora_transport::{TransportError, VersionRange};
 use dimora_types::{
     AdminAction, Answer, BankId, ClientMessage, Currency, HistoryRange, NodeMessage, NodeQuery,
     Operation, Refusal, SecretKey, Signature, SignedRequest, Submitter, UnsignedRequest,
@@ -141,6 +141,33 @@ async fn history_is_served_only_to_its_bank() {
         observer.query(NodeQuery::Status).await,
         Ok(Answer::Status(_))
     ));
+}
+
+#[tokio::test]
+async fn entries_have_extras_only_for_a_client_that_decodes_them() {
+    let cluster = Cluster::start().await;
+    let mut transfer = create_transfer(2, 1);
+    transfer.is_two_phase = true;
+    transfer.expires_at = Some(transfer.created_at.saturating_add(TEST_TIMEOUT));
+    let operation = Operation::Transfers(vec![transfer.clone()]);
+    let mut payer = cluster.connect(1, get_bank_key(1)).await;
+    (payer
+        .submit(cluster.spec.sign_request(BANK_1, &operation))
+        .await)
+        .unwrap();
+    for (version, expected) in [(2, None), (3, transfer.expires_at)] {
+        let versions = VersionRange {
+            oldest: version,
+            newest: version,
+        };
+        let mut payee = cluster
+            .connect_with_versions(1, get_bank_key(2), versions)
+            .await;
+        let Ok(Answer::History(entries)) = payee.query(create_history_query(2, 1)).await else {
+            panic!("a client of version {version} got no entries");
+        };
+        assert_eq!(entries[0].extras.expires_at, expected);
+    }
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_node::{Hooks, Node, NodeConfig};
 use dimora_transport::{
     Acceptor, Channel, ConnectFuture, Connection, Connector, Dialer, Endpoint, TcpConnector,
-    TransportError,
+    TransportError, VersionRange,
 };
 use dimora_types::{
     Amount, Answer, BankId, ClientMessage, ClusterSpec, Currency, MAX_CLIENT_MESSAGE_BYTES,
@@ -206,6 +206,16 @@ impl Cluster {
         key: SecretKey,
         channel: Channel,
     ) -> Result<Connection, TransportError> {
+        (self.dial_with_versions(index, key, channel, VersionRange::get_supported(channel))).await
+    }
+
+    async fn dial_with_versions(
+        &self,
+        index: u8,
+        key: SecretKey,
+        channel: Channel,
+        versions: VersionRange,
+    ) -> Result<Connection, TransportError> {
         let node_key = get_node_key(index).public_key();
         let endpoint = Endpoint {
             node: NodeId(index),
@@ -218,6 +228,7 @@ impl Cluster {
             self.addresses.clone(),
         );
         dialer
+            .with_versions(versions)
             .connect(&endpoint, channel, MAX_CLIENT_MESSAGE_BYTES)
             .await
     }
@@ -244,7 +255,20 @@ impl Cluster {
     }
 
     pub async fn connect(&self, index: u8, key: SecretKey) -> RawClient {
-        let connection = self.dial(index, key, Channel::Client).await.unwrap();
+        self.connect_with_versions(index, key, VersionRange::CLIENT)
+            .await
+    }
+
+    pub async fn connect_with_versions(
+        &self,
+        index: u8,
+        key: SecretKey,
+        versions: VersionRange,
+    ) -> RawClient {
+        let connection = self
+            .dial_with_versions(index, key, Channel::Client, versions)
+            .await
+            .unwrap();
         let reports = self.core_reports[&index].clone();
         RawClient(connection, self.addresses.clone(), reports)
     }

@@ -1,7 +1,9 @@
 //! Turns stored history entries into whole ones.
 
 use dimora_ledger::TransferSource;
-use dimora_types::{AccountEntry, BankId, Direction, Height, SignedRequest, Transfer};
+use dimora_types::{
+    AccountEntry, BankId, Direction, EntryExtras, Height, RuleVersion, SignedRequest, Transfer,
+};
 
 use super::history_chunk::{ChunkEntry, EntryContent};
 use crate::error::{Result, StorageError};
@@ -88,6 +90,14 @@ impl<'a> EntryResolver<'a> {
         } else {
             payer
         });
+        let version = self
+            .block
+            .as_ref()
+            .map(|it| it.record.proposal.rule_version);
+        let extras = match version >= Some(RuleVersion::V4) {
+            true => EntryExtras::new(kind, &transfer, Some(source.to_position(height))),
+            false => EntryExtras::NONE,
+        };
         let Transfer {
             id,
             amount,
@@ -107,6 +117,7 @@ impl<'a> EntryResolver<'a> {
             currency,
             balance,
             reference,
+            extras,
         })
     }
 

@@ -94,6 +94,7 @@ fn the_published_vectors_match() {
         currency: transfer.currency,
         balance: account.balance,
         reference: transfer.reference.clone(),
+        extras: Default::default(),
     };
     let reply = Reply::sign(header, NodeId(0), &derive_key(0x10), &cluster_id);
     let funding = AdminAction::Fund {

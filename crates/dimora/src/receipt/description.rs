@@ -93,6 +93,16 @@ pub fn describe_receipt(
                 format!("A statement of {owner} has {start} at its start, and {end} at its end"),
             )
         }
+        (Outcome::DetailsKeys(keys), ..) => {
+            let numbers: Vec<_> = keys
+                .iter()
+                .map(|key| key.map_or(0, |it| it.number))
+                .collect();
+            describe(
+                json!({ "kind": "details_keys", "numbers": numbers }),
+                format!("The details keys have the numbers {numbers:?}, where 0 is no key"),
+            )
+        }
         (Outcome::AdminSequence(sequence), ..) => describe(
             json!({ "kind": "admin_sequence", "sequence": sequence }),
             format!("The next administration command has number {sequence}"),
@@ -185,7 +195,7 @@ fn describe_resolution(
     let TransferKey { payer, id } = resolution.key;
     let decision = match resolution.decision {
         dimora_types::Decision::Accept => "accept",
-        dimora_types::Decision::Reject => "reject",
+        dimora_types::Decision::Reject | dimora_types::Decision::RejectFor(_) => "reject",
     };
     let json = json!({
         "id": id,
