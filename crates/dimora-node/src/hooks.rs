@@ -21,6 +21,8 @@ pub struct Hooks {
     pub cut_policy: Option<Box<dyn CutPolicy>>,
     /// Receives the locked data directory.
     pub wrap_disk: DiskWrapper,
+    /// Receives the locked archive directory.
+    pub wrap_archive: DiskWrapper,
     pub wall_clock: WallClock,
     /// Opens the connections to other nodes.
     pub connector: Arc<dyn Connector>,
@@ -33,6 +35,7 @@ impl Default for Hooks {
             wrap_core: Box::new(|replica| Box::new(replica)),
             cut_policy: None,
             wrap_disk: Box::new(|disk| disk),
+            wrap_archive: Box::new(|disk| disk),
             wall_clock: Arc::new(read_system_clock),
             connector: Arc::new(TcpConnector),
             response_filter: Arc::new(Some),

@@ -51,9 +51,12 @@ impl Node {
         let http_address = http_socket.as_ref().map(|socket| socket.address);
 
         let recovery_start = Instant::now();
+        let mut threads = Threads::default();
         let mut storage = config.storage.clone();
+        let stop_signal = threads.stop_signal().clone();
+        storage.is_cancelled = Arc::new(move || stop_signal.is_cancelled());
         if let Some(path) = &config.archive_directory {
-            storage.archive = Some(Arc::new(lock_directory(path)?));
+            storage.archive = Some((hooks.wrap_archive)(Arc::new(lock_directory(path)?)));
         }
         storage.owner = Some(Owner {
             node,
@@ -142,7 +145,6 @@ impl Node {
             core_events,
         });
 
-        let mut threads = Threads::default();
         let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
         let bank_runtime = threads.spawn_runtime("banks", 2 * config.wake_interval, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));

@@ -175,6 +175,8 @@ pub enum StorageError {
     Cancelled,
     #[error("archiving is configured without an archive directory")]
     MissingArchive,
+    #[error("the segment of block {0} is being moved to the archive, so its repair follows later")]
+    BusySegment(Height),
     #[error("an earlier write failed, so the store accepts no writes until it is opened again")]
     Stopped,
 }
@@ -196,6 +198,11 @@ impl StorageError {
 
     pub(crate) fn is_unreadable(&self) -> bool {
         matches!(self, Self::Unreadable { .. })
+    }
+
+    /// Returns true if the archive has not responded in time. That is no damage.
+    pub(crate) fn is_timeout(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::TimedOut)
     }
 
     pub(crate) fn is_out_of_space(&self) -> bool {

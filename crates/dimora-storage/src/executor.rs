@@ -9,14 +9,13 @@ use std::time::Instant;
 
 use dimora_ledger::Ledger;
 use dimora_types::{Block, Height, Outcome, SignedProposal};
-use parking_lot::Mutex;
 
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
 use crate::layout::IdLogKind;
 use crate::log::LogReader;
-use crate::state::{FlushedLogs, ReadableState, State, StateSource};
+use crate::state::{FlushedLogs, SharedState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
 
 /// Attempts to open an unusable checkpoint are this many times as far apart as they last.
@@ -69,8 +68,8 @@ impl Executor {
         self.state.last_proposal.as_ref()
     }
 
-    pub(crate) fn readable_state(&self) -> &Arc<Mutex<ReadableState>> {
-        &self.state.readable
+    pub(crate) fn shared_state(&self) -> &Arc<SharedState> {
+        &self.state.shared
     }
 
     /// Executes the next block, which must be durable. After any error but
@@ -155,16 +154,16 @@ impl Executor {
         self.state.wait_for_history()
     }
 
-    /// Returns false at a damaged block. A damaged index is an error.
+    /// Returns false at a block that is damaged, or in an archive that hangs. A damaged index is an error.
     fn replay_blocks(&mut self, last_height: Height) -> Result<bool> {
         if !self.reopen_state()? {
-            self.state.readable.lock().awaited_height = Some(1);
+            self.state.shared.damage.set_awaited_height(Some(1));
             return Ok(false);
         }
         let mut awaited_height = None;
         for height in self.state.ledger.height() + 1..=last_height {
             let block = match self.log.read_block(height) {
-                Err(error) if error.is_damage() => {
+                Err(error) if error.is_damage() || error.is_timeout() => {
                     // The scrub does not see the awaited height of a second execution.
                     self.log.report_read_error(height, &error);
                     awaited_height = Some(height);
@@ -175,7 +174,7 @@ impl Executor {
             self.execute_once(&block)?;
             self.maintain_state()?;
         }
-        self.state.readable.lock().awaited_height = awaited_height;
+        self.state.shared.damage.set_awaited_height(awaited_height);
         Ok(awaited_height.is_none())
     }
 
@@ -289,6 +288,6 @@ impl Drop for Executor {
     fn drop(&mut self) {
         drop(self.wait_for_background_work());
         self.state.ids.stop_merges();
-        self.state.readable.lock().history.stop_merges();
+        self.state.shared.history.lock_entries().stop_merges();
     }
 }

@@ -36,10 +36,9 @@ impl FileMonitor {
     fn check_segments(&self, is_absent: impl Fn(String) -> Result<bool>) -> Result<()> {
         let log = &self.reader.log;
         for heights in log.list_local_ranges().into_iter().rev() {
-            let is_known = || (self.reader.state.lock().damaged_ranges).contains_key(&heights.end);
             // The retention changes the log before it removes a file.
             if is_absent(SEGMENT_NAMES.format_name(heights.start))?
-                && !is_known()
+                && !self.reader.state.damage.contains_blocks(&heights)
                 && log.list_local_ranges().contains(&heights)
             {
                 log.report_suspect_block(heights.start);
@@ -50,11 +49,11 @@ impl FileMonitor {
     }
 
     fn check_evidence(&self, is_absent: impl Fn(String) -> Result<bool>) -> Result<()> {
-        let views = self.reader.state.lock().evidence.list_saved_views();
-        for view in views {
-            if is_absent(EVIDENCE_NAMES.format_name(view.0))? {
-                let state = &mut *self.reader.state.lock();
-                state.damage_count += u64::from(state.evidence.missing_views.insert(view));
+        let evidence = self.reader.state.history.evidence();
+        for view in evidence.list_saved_views() {
+            if is_absent(EVIDENCE_NAMES.format_name(view.0))? && evidence.record_missing_view(view)
+            {
+                self.reader.state.damage.count_finding();
             }
         }
         Ok(())

@@ -107,14 +107,17 @@ impl HeaderStore {
         let mut unconfirmed = self.unconfirmed.lock().clone();
         for (&height, header) in &unsaved {
             if let Some(log) = log.filter(|_| unconfirmed.contains(height))
-                && (log.read_certificate(height)?).is_some_and(|it| it.header == *header)
+                && tolerate_timeout(log.read_certificate(height))?
+                    .is_some_and(|it| it.header == *header)
             {
                 unconfirmed.remove(height..height + 1);
             }
         }
         self.replace_unconfirmed(unconfirmed)?;
         let has_certificate = |height| match log {
-            Some(log) if !self.is_unconfirmed(height) => log.has_durable_certificate(height),
+            Some(log) if !self.is_unconfirmed(height) => {
+                tolerate_timeout(log.has_durable_certificate(height))
+            }
             _ => Ok(false),
         };
         // The last headers of the previous save have usually got their certificates since.
@@ -199,6 +202,15 @@ impl HeaderStore {
         let headers = catch_damage(read_headers(&self.directory, &name))?;
         (self.has_lost_headers).fetch_or(headers.is_err(), Ordering::Relaxed);
         Ok(headers)
+    }
+}
+
+/// A certificate in an archive that hangs counts as absent. That only keeps a header, and lets the
+/// checkpoint go on.
+fn tolerate_timeout<T: Default>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(error) if error.is_timeout() => Ok(T::default()),
+        result => result,
     }
 }
 

@@ -6,8 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    ClusterFile, Digest, NodeId, PublicKey, SecretKey, Signature, compute_signing_digest,
-    hash_value,
+    ClusterFile, Digest, NodeId, PublicKey, Signature, compute_signing_digest, hash_value,
 };
 
 use crate::backup::is_original_backup;
@@ -19,29 +18,13 @@ use crate::layout::{
     CHECKPOINT_NAME, COPY_SUFFIX, DAMAGED_SUFFIX, IDENTITY_NAME, JOURNAL_NAME, MANIFEST_NAME,
     SEGMENT_NAMES, is_store_file,
 };
+use crate::owner::Owner;
 use crate::staging::is_uncommitted;
 
 const MAX_IDENTITY_BYTES: u64 = 512;
 
 /// Files that say nothing about a directory's use. The node keeps the last one beside the store.
 const HARMLESS_PREFIXES: [&str; 4] = [".", IDENTITY_NAME, "backup-", "cluster-updates"];
-
-/// The node that opens a directory.
-#[derive(Clone)]
-pub struct Owner {
-    pub node: NodeId,
-    pub key: SecretKey,
-    /// Returns the nodes that can have written these journal records, and none if they do not show it.
-    pub list_journal_writers: fn(&[Vec<u8>]) -> Vec<NodeId>,
-}
-
-impl Owner {
-    pub(crate) fn has_listed_key(&self, cluster: &ClusterFile) -> bool {
-        let (public_key, committee) = (self.key.public_key(), cluster.committee());
-        let mut keys = committee.get_accepted_keys(self.node);
-        keys.any(|key| *key == public_key)
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Purpose {

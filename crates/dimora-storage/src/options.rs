@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::disk::Disk;
-use crate::identity::Owner;
+use crate::owner::Owner;
 
 #[derive(Clone)]
 pub struct StoreOptions {
@@ -29,8 +29,12 @@ pub struct StoreOptions {
     pub startup_verification_bytes: u64,
     /// How long a read error must last before it counts as damage.
     pub read_error_timeout: Duration,
-    /// Once it returns true, the build of an id index ends with [`crate::StorageError::Cancelled`].
+    /// Once it returns true, the build of an id index ends with [`crate::StorageError::Cancelled`],
+    /// and no call waits long for the archive.
     pub is_cancelled: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// How long a call to the archive may last before the archive counts as stalled. Only the archiver
+    /// and the start wait longer. It needs `uses_threads`.
+    pub archive_timeout: Duration,
     /// Where archived segments are.
     pub archive: Option<Arc<dyn Disk>>,
     /// The node that opens the directory. Without one, any node's directory opens.
@@ -51,6 +55,7 @@ impl Default for StoreOptions {
             startup_verification_bytes: 512 << 20,
             read_error_timeout: Duration::from_secs(5),
             is_cancelled: Arc::new(|| false),
+            archive_timeout: Duration::from_secs(10),
             archive: None,
             owner: None,
         }

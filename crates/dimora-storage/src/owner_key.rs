@@ -10,8 +10,8 @@ use dimora_types::{
 };
 
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::identity::Owner;
 use crate::log::LogReader;
+use crate::owner::Owner;
 
 impl Owner {
     /// The newer of `cluster` and the ledger's `members` must list the key as the current one.

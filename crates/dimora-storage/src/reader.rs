@@ -9,20 +9,20 @@ use dimora_types::{
 };
 use parking_lot::Mutex;
 
+use crate::disk::TimeoutDisk;
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::headers::HeaderStore;
-use crate::ids::PageFile;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{
-    CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, ReadableState, bound_dropped_entries,
-    decode_chunk, find_stored_height, load_evidence,
+    CHUNK_ENTRY_COUNT, ChunkEntry, EntryResolver, SharedState, bound_dropped_entries, decode_chunk,
+    find_stored_height,
 };
 
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) log: Arc<LogReader>,
-    pub(crate) state: Arc<Mutex<ReadableState>>,
+    pub(crate) state: Arc<SharedState>,
     pub(crate) headers: Arc<HeaderStore>,
     pub(crate) settings: Arc<StoreSettings>,
     pub(crate) last_backup_time: Arc<Mutex<Option<Timestamp>>>,
@@ -32,6 +32,8 @@ pub struct Reader {
 pub(crate) struct StoreSettings {
     pub cluster: ClusterFile,
     pub options: StoreOptions,
+    /// The archive of `options`, if its calls run on other threads.
+    pub archive_disk: Option<Arc<TimeoutDisk>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,20 +58,18 @@ impl Reader {
 
     /// The damaged or missing block for which execution waits until a peer has supplied it.
     pub fn get_awaited_height(&self) -> Option<Height> {
-        self.state.lock().awaited_height
+        self.state.damage.get_awaited_height()
     }
 
     /// A block from [`Self::get_first_height`] on that the scrub has found damaged or missing, and that
     /// no repair has supplied yet.
     pub fn get_damaged_height(&self) -> Option<Height> {
-        let (first_height, state) = (self.get_first_height(), self.state.lock());
-        let mut ranges = state.damaged_ranges.range(first_height + 1..);
-        ranges.next().map(|(_, start)| *start)
+        self.state.damage.find_block(self.get_first_height())
     }
 
     /// Returns true once a scrub pass has visited every file. Until then damage may be unreported.
     pub fn has_scrubbed_all(&self) -> bool {
-        self.state.lock().has_scrubbed_all
+        self.state.damage.has_scrubbed_all()
     }
 
     /// Returns true while entries or evidence are lost, or entries are unreadable. Pruning is no loss.
@@ -79,38 +79,39 @@ impl Reader {
 
     /// Returns true from a read error in the history until the scrub has read that run, or it is replaced.
     pub fn has_history_read_error(&self) -> bool {
-        self.state.lock().history.has_read_error()
+        self.state.history.lock_entries().has_read_error()
     }
 
     /// Returns true if an absent entry may be lost instead of pruned. An unreadable one is not absent.
     fn has_lost_history(&self) -> bool {
         let first_height = self.get_first_height();
-        self.state.lock().history.get_max_lost_height() >= first_height
+        self.state.history.lock_entries().get_max_lost_height() >= first_height
     }
 
     /// Like [`Self::is_history_incomplete`], and true as well while evidence of a pruned block is missing,
     /// or while a node that does not prune lacks its oldest blocks, unless it and all peers have pruned them.
     pub fn lacks_history(&self) -> bool {
-        let (first_height, is_gone) = (self.get_first_height(), self.have_peers_pruned());
-        let (is_incomplete, state) = (self.is_history_incomplete(), self.state.lock());
-        let lacks_blocks =
-            state.keeps_history && first_height > 1 && !(state.has_pruned && is_gone);
-        is_incomplete || state.evidence.is_incomplete() || lacks_blocks
+        let retention = &self.state.retention;
+        let lacks_blocks = retention.keeps_history()
+            && self.get_first_height() > 1
+            && !(retention.has_pruned() && self.have_peers_pruned());
+        self.is_history_incomplete()
+            || self.state.history.evidence().is_incomplete()
+            || lacks_blocks
     }
 
     /// Returns true from the scrub's finding until the rebuild has replaced the damaged pages, or until
     /// they expire. It covers the permanent log too.
     pub fn is_id_log_damaged(&self) -> bool {
-        let state = self.state.lock();
-        let mut ids = state.page_files.iter().map(PageFile::id);
-        ids.any(|id| state.damaged_page_files.contains(&id))
+        let files = self.state.checkpoint.list_page_files();
+        (files.iter()).any(|file| self.state.damage.contains_page_file(file.id()))
     }
 
     /// How often the start and the scrub have found damage, a query a read error, or a check a deleted file.
     /// A torn last commit is none, and neither are the blocks that a restored node lacks.
     pub fn get_damage_count(&self) -> u64 {
         let disk = self.log.directory.restoring_disk.as_ref();
-        self.state.lock().damage_count + disk.map_or(0, |it| it.get_loss_count())
+        self.state.damage.get_finding_count() + disk.map_or(0, |it| it.get_loss_count())
     }
 
     /// Returns true while a file that another process has deleted or replaced cannot be written again.
@@ -119,9 +120,14 @@ impl Reader {
         disk.is_some_and(|it| it.has_missing_file())
     }
 
+    /// Returns true while a call to the archive has lasted over [`StoreOptions::archive_timeout`].
+    pub fn is_archive_stalled(&self) -> bool {
+        (self.settings.archive_disk.as_ref()).is_some_and(|disk| disk.is_stalled())
+    }
+
     /// Takes the oldest block that any peer claims to hold, or `None` if too few have said.
     pub fn set_oldest_peer_height(&self, height: Option<Height>) {
-        self.state.lock().oldest_peer_height = height;
+        self.state.retention.set_oldest_peer_height(height);
     }
 
     /// Returns true if this node or all of its peers have pruned the blocks before
@@ -129,7 +135,7 @@ impl Reader {
     pub fn has_pruned(&self) -> bool {
         let first_height = self.get_first_height();
         let is_archived = !self.log.list_unchecked_segments(0..first_height).is_empty();
-        let has_marker = self.state.lock().has_pruned;
+        let has_marker = self.state.retention.has_pruned();
         first_height > 1 && (has_marker || !is_archived && self.have_peers_pruned())
     }
 
@@ -137,7 +143,10 @@ impl Reader {
     fn have_peers_pruned(&self) -> bool {
         let first_height = self.get_first_height();
         let is_gone = |height: Height| height > 1 && height.saturating_add(1) >= first_height;
-        self.state.lock().oldest_peer_height.is_some_and(is_gone)
+        self.state
+            .retention
+            .get_oldest_peer_height()
+            .is_some_and(is_gone)
     }
 
     /// Returns true if the unavailable page that starts at `sequence` needs pruned blocks: its own, or
@@ -154,7 +163,7 @@ impl Reader {
     }
 
     fn is_rebuild_impossible(&self) -> bool {
-        let oldest_peer_height = self.state.lock().oldest_peer_height;
+        let oldest_peer_height = self.state.retention.get_oldest_peer_height();
         self.has_pruned() && oldest_peer_height.is_some_and(|height| height > 1)
     }
 
@@ -174,7 +183,7 @@ impl Reader {
         if self.is_after_upgrade(low)? {
             return Ok(Some(low));
         }
-        let bound = bound_dropped_entries(&self.state, bank, currency);
+        let bound = bound_dropped_entries(&self.state.history, bank, currency);
         let Some(mut high) = self.record_damage(bound)? else {
             return Ok(None);
         };
@@ -196,11 +205,16 @@ impl Reader {
         currency: Currency,
         sequence: u64,
     ) -> Result<Option<Height>> {
-        let result = find_stored_height(&self.state, bank, currency, sequence.saturating_sub(1));
+        let result = find_stored_height(
+            &self.state.history,
+            bank,
+            currency,
+            sequence.saturating_sub(1),
+        );
         let first_height = self.get_first_height();
         let height = match self.record_damage(result)? {
             Some(None) if self.has_lost_history() && self.is_after_upgrade(first_height)? => {
-                Some(self.state.lock().history.get_max_lost_height())
+                Some(self.state.history.lock_entries().get_max_lost_height())
             }
             height => height.flatten(),
         };
@@ -209,7 +223,7 @@ impl Reader {
 
     /// Returns the time by which a search orders block `height`, whose header has `time`.
     pub fn correct_time(&self, height: Height, time: Timestamp) -> Timestamp {
-        self.state.lock().time_falls.correct_time(height, time)
+        self.state.history.correct_time(height, time)
     }
 
     /// Format 2 has recorded no loss, and has executed no block of rule version 3.
@@ -225,7 +239,7 @@ impl Reader {
         }
         let index = sequence.saturating_sub(1);
         let lookup = {
-            let history = &mut self.state.lock().history;
+            let history = &mut self.state.history.lock_entries();
             history.apply_queue();
             if index >= history.get_entry_count(bank, currency) {
                 return Ok(false);
@@ -253,9 +267,16 @@ impl Reader {
     fn record_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
         let result = catch_damage(result)?;
         if let Err(error) = &result {
-            let (last_height, state) = (self.get_last_height(), &mut *self.state.lock());
+            let last_height = self.get_last_height();
+            let is_new_read_error = self
+                .state
+                .history
+                .lock_entries()
+                .record_damage(error, last_height);
             // The count starts a scrub pass, which finds out when a read error has passed.
-            state.damage_count += u64::from(state.history.record_damage(error, last_height));
+            if is_new_read_error {
+                self.state.damage.count_finding();
+            }
         }
         Ok(result.ok())
     }
@@ -300,7 +321,7 @@ impl Reader {
         if !(self.get_first_height()..=self.get_last_height()).contains(&height) {
             return Ok(None);
         }
-        let is_executed = height <= self.state.lock().checkpoint_height;
+        let is_executed = height <= self.state.checkpoint.get_height();
         let Some(header) = self.headers.read_header(height)? else {
             // A checkpoint drops the header once the certificate has arrived.
             let header = read_confirmed()?;
@@ -316,19 +337,15 @@ impl Reader {
 
     /// Returns the evidence of up to `limit` views from `first_view`, skipping damaged files.
     pub fn read_evidence(&self, first_view: View, limit: usize) -> Result<Vec<Evidence>> {
-        let views = self.state.lock().evidence.list_views(first_view, limit);
-        let read = |(view, unsaved)| {
-            let evidence = self.record_damage(load_evidence(&self.log.directory, view, unsaved))?;
-            if evidence.is_none() {
-                self.state.lock().evidence.missing_views.insert(view);
+        let store = self.state.history.evidence();
+        let mut items = Vec::new();
+        for view in store.list_views(first_view, limit) {
+            match self.record_damage(store.load_evidence(view))? {
+                Some(evidence) => items.push(evidence),
+                None => _ = store.record_missing_view(view),
             }
-            Ok(evidence)
-        };
-        views
-            .into_iter()
-            .map(read)
-            .filter_map(Result::transpose)
-            .collect()
+        }
+        Ok(items)
     }
 
     /// Returns exactly the entries of `range`, limited to the first [`MAX_PAGE_ENTRY_COUNT`].
@@ -349,7 +366,7 @@ impl Reader {
         };
         let end = start.saturating_add(entry_count);
         let lookups: Vec<_> = {
-            let history = &mut self.state.lock().history;
+            let history = &mut self.state.history.lock_entries();
             history.apply_queue();
             if end > history.get_entry_count(range.bank, range.currency) {
                 return Ok(HistoryPage::NotReady);

@@ -73,7 +73,7 @@ pub(crate) fn recover(
             "the log is damaged; the node keeps its intact records and fetches the rest"
         );
         directory.write_value(LOG_DAMAGE_MARKER_NAME, &height)?;
-        executor.readable_state().lock().damage_count += 1;
+        executor.shared_state().damage.count_finding();
     }
     let orphan_records = (content.as_mut()).map(|it| std::mem::take(&mut it.orphan_records));
     let (journal, journal_records) = resume_journal(log, content, is_new, &mut sequences)?;

@@ -7,7 +7,7 @@ use dimora_types::{ClusterFile, RecoveredState};
 
 use crate::backup::restore_in_place;
 use crate::directory::DataDirectory;
-use crate::disk::{Disk, FileDisk, RetryingDisk};
+use crate::disk::{Disk, FileDisk, RetryingDisk, TimeoutDisk};
 use crate::error::{IoContext, Result, StorageError};
 use crate::executor::Executor;
 use crate::headers::HeaderStore;
@@ -19,7 +19,7 @@ use crate::options::StoreOptions;
 use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
 use crate::staging::{Staging, open_committed};
-use crate::state::{StateSource, read_checked_ledger, write_history_checkpoint};
+use crate::state::{StateSource, bound_history_loss, read_checked_ledger};
 use crate::verify::VerifyError;
 use crate::writer::LogWriter;
 
@@ -39,8 +39,10 @@ impl Store {
         cluster: &ClusterFile,
         mut options: StoreOptions,
     ) -> Result<Self> {
-        let add_retries = |disk| RetryingDisk::wrap_disk(disk, options.read_error_timeout);
+        let read_error_timeout = options.read_error_timeout;
+        let add_retries = |disk| RetryingDisk::wrap_disk(disk, read_error_timeout);
         options.archive = options.archive.take().map(add_retries);
+        let archive_disk = start_archive_threads(&mut options)?;
         let directory = DataDirectory::new(add_retries(disk), *cluster.cluster_id(), options.seed);
         claim_directories(&directory, cluster, &options)?;
         let directory = directory.with_restoration();
@@ -60,11 +62,7 @@ impl Store {
         executor.headers = Some(headers.clone());
         let (files, recovered) = recover(&log, &mut executor)?;
         let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
-        let has_new_loss =
-            (executor.readable_state().lock()).bound_loss(first_height, last_height)?;
-        if has_new_loss {
-            write_history_checkpoint(executor.readable_state())?;
-        }
+        bound_history_loss(executor.shared_state(), first_height, last_height)?;
         headers.bound_unconfirmed(last_height)?;
         if let Some(owner) = &options.owner {
             owner.check_key(cluster, executor.ledger().directory())?;
@@ -73,12 +71,13 @@ impl Store {
         name_directories(log.list_directories(), &ledger_cluster, &options)?;
         let reader = Reader {
             log: log.clone(),
-            state: executor.readable_state().clone(),
+            state: executor.shared_state().clone(),
             headers,
             last_backup_time: Arc::default(),
             settings: Arc::new(StoreSettings {
                 cluster: cluster.clone(),
                 options: options.clone(),
+                archive_disk: archive_disk.inspect(|disk| disk.enable_timeout()),
             }),
         };
         Ok(Self {
@@ -100,6 +99,21 @@ impl Store {
             FileDisk::open_exclusive(path).add_context("open", &path.display().to_string())?;
         Self::open(Arc::new(disk), cluster, options)
     }
+}
+
+/// Moves the calls to the archive to other threads, so that their callers can stop waiting.
+fn start_archive_threads(options: &mut StoreOptions) -> Result<Option<Arc<TimeoutDisk>>> {
+    let Some(archive) = options.archive.as_mut().filter(|_| options.uses_threads) else {
+        return Ok(None);
+    };
+    let disk = TimeoutDisk::new(
+        archive.clone(),
+        options.archive_timeout,
+        options.is_cancelled.clone(),
+    );
+    let disk = Arc::new(disk.add_context("start threads for", "the archive")?);
+    *archive = disk.clone();
+    Ok(Some(disk))
 }
 
 fn clean_directory(directory: &DataDirectory) -> Result<()> {

@@ -97,11 +97,16 @@ pub enum Problem {
          it again; its log names the cause, such as a full disk. Do not stop the node before that"
     )]
     MissingFile,
+    #[error(
+        "this node's archive does not respond, so sealed segments stay on the data disk, and archived \
+         blocks are not served; check the archive's mount"
+    )]
+    StalledArchive,
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 13] = [
+    pub const KINDS: [&str; 14] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
@@ -115,6 +120,7 @@ impl Problem {
         "awaiting_ledger",
         "pruning_not_permitted",
         "missing_file",
+        "stalled_archive",
     ];
 
     /// Returns `None` for a problem of the node that reports it.
@@ -144,6 +150,7 @@ impl Problem {
             Self::AwaitingLedger => "awaiting_ledger",
             Self::PruningNotPermitted => "pruning_not_permitted",
             Self::MissingFile => "missing_file",
+            Self::StalledArchive => "stalled_archive",
         }
     }
 }

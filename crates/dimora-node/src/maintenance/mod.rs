@@ -4,6 +4,7 @@
 //! Nothing here is needed for ordering, so a failure is logged and retried, and never stops the
 //! node.
 
+mod archiving;
 mod file_checks;
 mod pacing;
 mod peer_source;
@@ -78,6 +79,15 @@ pub fn spawn_maintenance(
         file_checks::run_file_checks(&monitor, &stop_signal);
         Ok(())
     })?;
+    let mut maintenance = Maintenance::new(reader.clone(), config.retention)?;
+    if let Some(archiver) = maintenance.take_archiver() {
+        let context = context.clone();
+        let stop_signal = threads.stop_signal().clone();
+        threads.spawn("archive", move || {
+            archiving::run_archiver(archiver, &context.metrics, &stop_signal);
+            Ok(())
+        })?;
+    }
     let mut peers: Vec<_> = context.cluster.committee().nodes().collect();
     peers.rotate_left(context.node.index());
     peers.remove(0);
@@ -85,7 +95,7 @@ pub fn spawn_maintenance(
         context: context.clone(),
         outbound,
         stop_signal: threads.stop_signal().clone(),
-        maintenance: Maintenance::new(reader.clone(), config.retention)?,
+        maintenance,
         reader,
         scrub_bytes_per_s: config.scrub_bytes_per_s.max(1) as f64,
         plan: PeerPlan {
@@ -119,14 +129,13 @@ pub fn wait_for_repair<T>(
 
 impl MaintenanceThread {
     fn run_tasks(mut self) {
-        let tasks: [Task; 8] = [
+        let tasks: [Task; 7] = [
             Self::check_space,
             Self::apply_retention,
             Self::scrub_segment,
             Self::repair_awaited_block,
             Self::rebuild_history,
             Self::execute_pruned_blocks,
-            Self::measure_archive,
             Self::reread_evidence,
         ];
         let mut schedule = tasks.map(|task| (task, Instant::now()));
@@ -166,15 +175,6 @@ impl MaintenanceThread {
                 "the data disk is nearly full, and the node stops when it is: add space, or set \
                  storage.archive_directory"
             );
-        }
-        Ok(SPACE_CHECK_INTERVAL)
-    }
-
-    fn measure_archive(&mut self) -> Result<Duration, StorageError> {
-        if let Some(space) = self.maintenance.get_archive_space()? {
-            let metrics = &self.context.metrics;
-            (metrics.archive_available_bytes).set(space.available_bytes as i64);
-            metrics.archive_size_bytes.set(space.total_bytes as i64);
         }
         Ok(SPACE_CHECK_INTERVAL)
     }

@@ -53,6 +53,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
             is_history_incomplete: reader.lacks_history(),
             is_id_log_damaged: reader.is_id_log_damaged(),
             has_missing_file: reader.has_missing_file(),
+            is_archive_stalled: reader.is_archive_stalled(),
             is_pruning_forbidden: context.is_pruning
                 && context.pruning_permission.read().is_empty(),
             unexecuted_update_sequence: (context.updates.borrow().conflicting_sequence)

@@ -38,6 +38,7 @@ pub struct StorageFigures {
     pub is_history_incomplete: bool,
     pub is_id_log_damaged: bool,
     pub has_missing_file: bool,
+    pub is_archive_stalled: bool,
     pub is_pruning_forbidden: bool,
     pub unexecuted_update_sequence: Option<u64>,
 }
@@ -82,6 +83,7 @@ impl State {
             .chain((storage.is_pruning_forbidden).then_some(Problem::PruningNotPermitted))
             .chain((storage.is_id_log_damaged).then_some(Problem::DamagedIdLog))
             .chain((storage.has_missing_file).then_some(Problem::MissingFile))
+            .chain((storage.is_archive_stalled).then_some(Problem::StalledArchive))
             .chain(
                 (storage.unexecuted_update_sequence)
                     .map(|sequence| Problem::UnexecutedUpdate { sequence }),

@@ -23,6 +23,11 @@ impl DiskFaults {
         let faults = self.clone();
         hooks.wrap_disk = Box::new(|inner| Arc::new(Faulty { inner, faults }));
     }
+
+    pub fn install_in_archive(&self, hooks: &mut Hooks) {
+        let faults = self.clone();
+        hooks.wrap_archive = Box::new(|inner| Arc::new(Faulty { inner, faults }));
+    }
 }
 
 /// A disk or one of its files.

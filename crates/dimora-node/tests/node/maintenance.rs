@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dimora_node::{Hooks, NodeConfig};
@@ -205,6 +206,52 @@ async fn sealed_segments_move_to_the_archive() {
         ..VerifyOptions::default()
     };
     wait_for_whole_ledger(&cluster, &path, options).await;
+}
+
+#[tokio::test]
+async fn hung_archive_raises_a_problem_and_stops_neither_repairs_nor_the_stop() {
+    let mut cluster = start_with_history().await;
+    cluster.stop_node(1);
+    let path = cluster.build_config(1).data_directory;
+    let archive = tempfile::tempdir().unwrap();
+    let faults = DiskFaults::default();
+    cluster.start_node_with(1, |config, hooks| {
+        shrink_storage(config, hooks);
+        config.storage.archive_timeout = Duration::from_millis(500);
+        config.archive_directory = Some(archive.path().to_owned());
+        config.retention = Retention::Archive {
+            local_segment_count: 1,
+        };
+        faults.install_in_archive(hooks);
+    });
+    faults.is_hung.store(true, Ordering::Relaxed);
+    let client = cluster.create_client(1);
+    wait_until("the status names the archive", async || {
+        settle_transfer(&client, 1).await;
+        (cluster.get_node(1).get_status().problems).contains(&Problem::StalledArchive)
+    })
+    .await;
+
+    let list_segments = || {
+        let mut names = FileDisk::open_read_only(&path)
+            .unwrap()
+            .list_files()
+            .unwrap();
+        names.retain(|name| name.ends_with(".log"));
+        names.sort();
+        names
+    };
+    wait_until("segments wait for the archive", async || {
+        settle_transfer(&client, 1).await;
+        // The node has closed the oldest ones by then, so only a peer can supply one.
+        list_segments().len() > 12
+    })
+    .await;
+    let segment_path = path.join(&list_segments()[1]);
+    std::fs::remove_file(&segment_path).unwrap();
+    wait_until("the segment is repaired", async || segment_path.exists()).await;
+    cluster.stop_node(1);
+    faults.is_hung.store(false, Ordering::Relaxed);
 }
 
 #[tokio::test]

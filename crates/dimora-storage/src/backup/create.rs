@@ -6,13 +6,12 @@
 //! is replaced, refused or set aside, but never deleted: its read error may pass.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{BlockCertificate, ClusterFile, Height, Timestamp};
+use dimora_types::{ClusterFile, Height, Timestamp};
 
 use super::earlier::{EarlierBackup, read_earlier_manifest};
 use super::manifest::{Manifest, check_completeness};
+use super::options::{BackupOptions, BackupScope};
 use super::segments::{check_same_chain, ensure_certificate};
 use super::source::{Source, copy_evidence};
 use super::state_files::{Directories, StateFiles};
@@ -23,40 +22,6 @@ use crate::layout::{BACKUP_TIME_NAMES, EVIDENCE_NAMES, IDENTITY_NAME};
 use crate::log::ArchiveList;
 use crate::staging::{RetiredFiles, Staging, open_committed};
 use crate::state::retry_read;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum BackupScope {
-    /// Every block, the archived ones included.
-    #[default]
-    Full,
-    /// The checkpoint with its id window, and the log from there: enough for a node to join.
-    Snapshot,
-}
-
-#[derive(Clone)]
-pub struct BackupOptions {
-    pub scope: BackupScope,
-    /// Where the source's archived segments are.
-    pub archive: Option<Arc<dyn Disk>>,
-    /// Asks the nodes for a certificate of a block. It is called only if the last block has none.
-    pub fetch_certificate: Arc<dyn Fn(Height) -> Option<BlockCertificate> + Send + Sync>,
-    /// The source of checksum salts. The default is random.
-    pub seed: u128,
-    /// Setting it ends the work with [`StorageError::Cancelled`].
-    pub is_cancelled: Arc<AtomicBool>,
-}
-
-impl Default for BackupOptions {
-    fn default() -> Self {
-        Self {
-            scope: BackupScope::default(),
-            archive: None,
-            fetch_certificate: Arc::new(|_| None),
-            seed: rand::random(),
-            is_cancelled: Arc::default(),
-        }
-    }
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct BackupReport {
@@ -216,11 +181,4 @@ pub fn record_backup_time(
         directory.remove_file(&BACKUP_TIME_NAMES.format_name(earlier_time))?;
     }
     directory.sync()
-}
-
-pub(super) fn check_cancellation(is_cancelled: &AtomicBool) -> Result<()> {
-    if is_cancelled.load(Ordering::Relaxed) {
-        return Err(StorageError::Cancelled);
-    }
-    Ok(())
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use dimora_types::{ClusterFile, Height, Tip};
 
-use super::create::check_cancellation;
 use super::manifest::Manifest;
+use super::options::check_cancellation;
 use super::segments::{SegmentSummary, find_certified_height};
 use super::{BackupOptions, BackupScope};
 use crate::directory::DataDirectory;

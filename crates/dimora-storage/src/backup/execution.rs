@@ -87,8 +87,8 @@ impl<'a> CheckedExecution<'a> {
         // No other thread may take the block's entries from the queue.
         self.executor.wait_for_background_work()?;
         let header = self.executor.compute_result(block)?.header;
-        let (readable, ledger) = (self.executor.readable_state(), self.executor.ledger());
-        readable.lock().history.discard_queue(ledger);
+        let history = &self.executor.shared_state().history;
+        history.lock_entries().discard_queue(self.executor.ledger());
         self.executor.finish_block()?;
         Ok(header)
     }

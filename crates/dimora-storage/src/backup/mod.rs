@@ -4,14 +4,16 @@ mod create;
 mod earlier;
 mod execution;
 mod manifest;
+mod options;
 mod previous;
 mod restore;
 mod segments;
 mod source;
 mod state_files;
 
-pub use create::{BackupOptions, BackupReport, BackupScope, create_backup, record_backup_time};
+pub use create::{BackupReport, create_backup, record_backup_time};
 pub use manifest::Completeness;
 pub(crate) use manifest::{Manifest, check_completeness, is_original_backup};
+pub use options::{BackupOptions, BackupScope};
 pub(crate) use restore::restore_in_place;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};

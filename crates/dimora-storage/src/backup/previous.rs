@@ -9,7 +9,7 @@ use std::sync::Arc;
 use dimora_types::{Height, SignedProposal, Tip};
 
 use super::RestoreOptions;
-use super::create::check_cancellation;
+use super::options::check_cancellation;
 use crate::commit::Sequences;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};

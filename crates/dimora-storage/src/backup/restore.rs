@@ -11,9 +11,9 @@ use dimora_types::{
     BlockCertificate, BlockCertificateError, ClusterFile, Height, admit_certificate,
 };
 
-use super::create::check_cancellation;
 use super::execution::CheckedExecution;
 use super::manifest::{Completeness, check_completeness};
+use super::options::check_cancellation;
 use super::previous::PreviousDirectory;
 use crate::commit::Sequences;
 use crate::directory::DataDirectory;
@@ -191,9 +191,8 @@ fn build_directory(
     if let Some(state) = &state {
         install_checkpoint(state, &log, target)?;
         let stored = tolerate_damage(StoredHistory::read(source))?.flatten();
-        let history = &state_source.readable;
-        report.forged_history_count =
-            import_history(stored.as_ref(), &state.ledger, &log, history)?;
+        let shared = &state_source.shared;
+        report.forged_history_count = import_history(stored.as_ref(), &state.ledger, &log, shared)?;
     }
     let target_log = Arc::new(LogReader::open(target.clone(), None)?);
     let mut executor = Executor::open(target_log, state_source)?;

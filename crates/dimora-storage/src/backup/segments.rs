@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use dimora_types::{BlockCertificate, BlockCertificateError, ClusterFile, Height, Tip};
 
 use super::BackupOptions;
-use super::create::check_cancellation;
 use super::earlier::EarlierBackup;
+use super::options::check_cancellation;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::layout::SEGMENT_NAMES;

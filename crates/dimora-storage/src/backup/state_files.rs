@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use dimora_types::{ClusterFile, Height};
 
-use super::create::check_cancellation;
+use super::options::check_cancellation;
 use super::{BackupOptions, BackupScope};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};

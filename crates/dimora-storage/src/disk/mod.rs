@@ -1,5 +1,6 @@
 //! The lowest layer: a directory of files, and the wrappers that the store puts around one.
 
+mod call_runner;
 mod directory_sync;
 mod file;
 mod operations;
@@ -7,6 +8,7 @@ mod prefixed;
 mod restoring;
 mod retrying;
 mod space;
+mod timeout;
 mod tracked_file;
 mod traits;
 
@@ -17,4 +19,5 @@ pub(crate) use restoring::RestoringDisk;
 pub(crate) use retrying::RetryingDisk;
 pub use space::LOW_SPACE_PERCENT;
 pub(crate) use space::check_space;
+pub(crate) use timeout::TimeoutDisk;
 pub use traits::{Disk, DiskFile, DiskSpace};

@@ -23,7 +23,7 @@ pub(crate) struct ArchiveList {
     pub unchecked_heights: BTreeSet<Height>,
 }
 
-fn read_fingerprint(file: &RecordFile) -> Result<Fingerprint> {
+pub(super) fn read_fingerprint(file: &RecordFile) -> Result<Fingerprint> {
     Ok((file.salt, file.get_creation_id()?))
 }
 
@@ -105,12 +105,11 @@ impl ArchiveList {
     pub fn add_segment(
         &mut self,
         first_height: Height,
-        file: &RecordFile,
-    ) -> Result<BTreeMap<Height, Fingerprint>> {
-        self.fingerprints
-            .insert(first_height, read_fingerprint(file)?);
+        fingerprint: Fingerprint,
+    ) -> BTreeMap<Height, Fingerprint> {
+        self.fingerprints.insert(first_height, fingerprint);
         self.unchecked_heights.remove(&first_height);
-        Ok(self.fingerprints.clone())
+        self.fingerprints.clone()
     }
 }
 

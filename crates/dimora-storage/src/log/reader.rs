@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use dimora_types::{Block, BlockCertificate, Height, SignedProposal};
 use parking_lot::Mutex;
 
-use super::archive_list::ArchiveList;
+use super::archive_list::{ArchiveList, read_fingerprint};
 use super::segment::{Segment, SegmentScan, SegmentTable, StoredBlock, read_start};
 use crate::commit::has_group_commit;
 use crate::directory::DataDirectory;
@@ -33,6 +33,8 @@ pub(crate) struct LogReader {
     /// A block in which a read has met damage, until the scrub takes it.
     pub suspect_height: Mutex<Option<Height>>,
     state: Mutex<LogState>,
+    /// Held while the list is written, which the archiver and a repair do on their own threads.
+    archive_list_lock: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -41,19 +43,36 @@ struct LogState {
     first_heights: BTreeSet<Height>,
     active: Option<Segment>,
     archive_list: ArchiveList,
-    open_segments: VecDeque<Arc<Segment>>,
+    open_segments: VecDeque<OpenSegment>,
     /// By name.
     pinned_files: BTreeMap<String, RecordFile>,
     /// Certificates that wait for the next write to the log.
     unwritten_certificates: BTreeMap<Height, Arc<BlockCertificate>>,
 }
 
+struct OpenSegment {
+    segment: Arc<Segment>,
+    /// Reset by each search for idle segments.
+    is_used: bool,
+}
+
 impl LogState {
     fn cache_segment(&mut self, segment: Arc<Segment>) {
-        self.open_segments
-            .retain(|other| other.first_height != segment.first_height);
-        self.open_segments.push_front(segment);
+        self.take_open_segment(segment.first_height);
+        self.open_segments.push_front(OpenSegment {
+            segment,
+            is_used: true,
+        });
         self.open_segments.truncate(MAX_OPEN_SEGMENT_COUNT);
+    }
+
+    fn find_open_segment(&self, first_height: Height) -> Option<usize> {
+        (self.open_segments.iter()).position(|open| open.segment.first_height == first_height)
+    }
+
+    fn take_open_segment(&mut self, first_height: Height) -> Option<OpenSegment> {
+        self.open_segments
+            .remove(self.find_open_segment(first_height)?)
     }
 }
 
@@ -86,6 +105,7 @@ impl LogReader {
             is_seal_requested: AtomicBool::new(false),
             suspect_height: Mutex::default(),
             state: Mutex::new(state),
+            archive_list_lock: Mutex::default(),
         }
     }
 
@@ -146,10 +166,30 @@ impl LogReader {
 
     /// Records that this node has written `segment` to the archive.
     pub fn add_archived_segment(&self, segment: &Segment) -> Result<()> {
-        let (first_height, file) = (segment.first_height, &segment.file);
-        let list = (self.state.lock().archive_list).add_segment(first_height, file)?;
+        let fingerprint = read_fingerprint(&segment.file)?;
+        let _write_guard = self.archive_list_lock.lock();
+        let list = (self.state.lock().archive_list).add_segment(segment.first_height, fingerprint);
         self.directory
             .write_value_with_copy(ARCHIVE_LIST_NAME, &list)
+    }
+
+    /// Closes the archived segments that nothing has read since the last call.
+    pub fn close_idle_archived_segments(&self) {
+        let state = &mut *self.state.lock();
+        state.open_segments.retain_mut(|open| {
+            let is_used = std::mem::take(&mut open.is_used);
+            is_used
+                || !state
+                    .archive_list
+                    .contains_segment(open.segment.first_height)
+        });
+    }
+
+    /// The next read opens the segment by its name.
+    pub fn close_segment(&self, first_height: Height) {
+        let closed = self.state.lock().take_open_segment(first_height);
+        // Closing a removed file frees its blocks, which must not happen under the lock.
+        drop(closed);
     }
 
     /// Returns the first height of every segment, in ascending order.
@@ -233,9 +273,7 @@ impl LogReader {
     pub fn forget_segment(&self, first_height: Height) {
         let mut state = self.state.lock();
         state.first_heights.remove(&first_height);
-        state
-            .open_segments
-            .retain(|segment| segment.first_height != first_height);
+        state.take_open_segment(first_height);
         state
             .active
             .take_if(|segment| segment.first_height == first_height);
@@ -374,11 +412,8 @@ impl LogReader {
     /// Returns the table of a sealed segment if it is in memory.
     pub fn get_cached_segment(&self, first_height: Height) -> Option<Arc<Segment>> {
         let state = self.state.lock();
-        state
-            .open_segments
-            .iter()
-            .find(|segment| segment.first_height == first_height)
-            .cloned()
+        let index = state.find_open_segment(first_height)?;
+        Some(state.open_segments[index].segment.clone())
     }
 
     pub fn get_sealed_segment(&self, first_height: Height) -> Result<Arc<Segment>> {

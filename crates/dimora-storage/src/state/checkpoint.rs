@@ -8,10 +8,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::Ledger;
 use dimora_types::{ClusterFile, Height, SignedProposal};
-use parking_lot::Mutex;
 
 use super::id_logs::{FlushedLogs, PerLog};
-use super::{ReadableState, write_history_checkpoint};
+use super::shared::SharedState;
 use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::ids::{IdCheckpoint, IdFlush};
@@ -52,20 +51,20 @@ pub(crate) struct CheckpointJob {
     pub(super) directory: DataDirectory,
     pub(super) checkpoint: Checkpoint,
     pub(super) ids: PerLog<IdFlush>,
-    pub(super) readable: Arc<Mutex<ReadableState>>,
+    pub(super) shared: Arc<SharedState>,
 }
 
 impl CheckpointJob {
     pub fn write_files(mut self) -> Result<FlushedLogs> {
         // The history comes first, because no block up to the checkpoint is executed again.
-        write_history_checkpoint(&self.readable)?;
+        self.shared.write_history_checkpoint()?;
         let flushed = self.ids.write_files(&mut self.checkpoint.ids)?;
         self.directory
             .write_value_with_copy(CHECKPOINT_NAME, &self.checkpoint)?;
-        self.readable.lock().page_files = flushed.list_page_files();
+        (self.shared.checkpoint).set_page_files(flushed.list_page_files());
         self.ids.remove_obsolete_files()?;
         self.directory.restore_open_files();
-        self.readable.lock().checkpoint_height = self.checkpoint.height();
+        self.shared.checkpoint.set_height(self.checkpoint.height());
         Ok(flushed)
     }
 }

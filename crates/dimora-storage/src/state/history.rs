@@ -15,7 +15,7 @@ use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
 use super::history_queue::{HistoryQueue, QueuedEntry};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::index::{Index, IndexContext, IndexPolicy, Key, KeyHasher, Lookup, Run};
+use crate::index::{Index, IndexContext, IndexFlush, IndexPolicy, Key, KeyHasher, Lookup, Run};
 
 /// Execution never reads history, so its filters stay on disk and its loss stops no payment.
 const POLICY: IndexPolicy = IndexPolicy {
@@ -30,14 +30,14 @@ pub(crate) struct History {
     /// By bank, then in the order of first use.
     pub(super) tails: Vec<Vec<AccountTail>>,
     pub(super) queue: HistoryQueue,
-    pub(super) context: IndexContext,
+    context: IndexContext,
     hash_secret: u128,
     /// Entries or evidence of blocks up to this height are missing or pruned, which an execution from block 1
     /// would restore. 0 if nothing is.
-    pub lost_height: Height,
+    pub(super) lost_height: Height,
     /// The entries up to this height may have a hole that format 2 has left, because a read error has
     /// interrupted [`Self::check_absent_entries`]. 0 otherwise.
-    pub unchecked_height: Height,
+    pub(super) unchecked_height: Height,
 }
 
 impl History {
@@ -68,7 +68,7 @@ impl History {
     }
 
     /// Returns an empty history whose runs can take the place of this one's.
-    pub fn create_replacement(&self) -> Result<Self> {
+    pub(super) fn create_replacement(&self) -> Result<Self> {
         let checkpoint = HistoryCheckpoint {
             hash_secret: self.hash_secret,
             ..HistoryCheckpoint::default()
@@ -77,7 +77,7 @@ impl History {
     }
 
     /// `replacement` must have every entry that this history has taken from its queue.
-    pub fn replace_content(&mut self, replacement: &mut Self) {
+    pub(super) fn replace_content(&mut self, replacement: &mut Self) {
         replacement.apply_queue();
         std::mem::swap(&mut self.index, &mut replacement.index);
         std::mem::swap(&mut self.tails, &mut replacement.tails);
@@ -86,16 +86,34 @@ impl History {
         self.unchecked_height = 0;
     }
 
-    /// Returns the checkpoint without its runs, which the index's flush lists.
-    pub(super) fn capture_checkpoint(&self, evidence_count: u64) -> HistoryCheckpoint {
-        HistoryCheckpoint {
+    /// Freezes the complete chunks, and drops the runs before `pruned_below`. Returns the checkpoint without
+    /// its runs, which the flush lists.
+    pub(super) fn start_flush(
+        &mut self,
+        pruned_below: Height,
+        evidence_count: u64,
+    ) -> (IndexFlush, HistoryCheckpoint) {
+        self.apply_queue();
+        self.lost_height = self.lost_height.max(pruned_below.saturating_sub(1));
+        let flush = self.index.start_flush(pruned_below);
+        let checkpoint = HistoryCheckpoint {
             hash_secret: self.hash_secret,
             next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
             runs: Vec::new(),
             tails: self.tails.clone(),
             evidence_count,
             lost_height: self.lost_height,
-        }
+        };
+        (flush, checkpoint)
+    }
+
+    pub(super) fn finish_flush(&mut self, run: Option<Run>) {
+        self.index.finish_flush(run);
+    }
+
+    /// Returns true while a read error keeps [`Self::check_absent_entries`] from its result.
+    pub fn is_unchecked(&self) -> bool {
+        self.unchecked_height > 0
     }
 
     /// The loss covers the unchecked entries too, since no start checks a history that has one.

@@ -3,11 +3,10 @@
 
 use dimora_ledger::{AccountHistory, HistoryHasher, Ledger};
 use dimora_types::{BankId, Currency};
-use parking_lot::Mutex;
 
-use super::history::encode_key;
+use super::history::{History, encode_key};
 use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, Chunk, ChunkEntry, decode_chunk};
-use super::{EntryResolver, History, ReadableState, StoredHistory, write_history_checkpoint};
+use super::{EntryResolver, SharedState, StoredHistory};
 use crate::error::{Result, tolerate_damage};
 use crate::index::{KeyHasher, Lookup};
 use crate::log::LogReader;
@@ -120,16 +119,16 @@ impl StoredHistory {
     }
 }
 
-/// Fills the empty history of `readable` with the chunks of `stored` that the running hashes of
+/// Fills the empty history of `state` with the chunks of `stored` that the running hashes of
 /// `ledger` prove. Returns the number of accounts whose stored history contradicts them.
 pub(crate) fn import_history(
     stored: Option<&StoredHistory>,
     ledger: &Ledger,
     log: &LogReader,
-    readable: &Mutex<ReadableState>,
+    state: &SharedState,
 ) -> Result<u64> {
     // The evidence up to the checkpoint is missing in any case.
-    readable.lock().history.record_loss(ledger.height());
+    state.history.lock_entries().record_loss(ledger.height());
     let Some(stored) = stored else {
         return Ok(0);
     };
@@ -137,10 +136,10 @@ pub(crate) fn import_history(
     for account in ledger.list_histories() {
         let is_genuine = stored.check_running_hash(&account, log, |number, chunk| {
             let tail = AccountTail::from_chunk(account.currency, number, &chunk);
-            (readable.lock().history).insert_chunk(account.bank, tail, ledger.height());
+            (state.history.lock_entries()).insert_chunk(account.bank, tail, ledger.height());
             chunk_count += 1;
             if chunk_count % FLUSH_CHUNK_COUNT == 0 {
-                write_history_checkpoint(readable)?;
+                state.write_history_checkpoint()?;
             }
             Ok(())
         })?;

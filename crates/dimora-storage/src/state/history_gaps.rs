@@ -4,17 +4,17 @@
 //! of blocks. Anything else that is absent was dropped by a merge after damage.
 
 use dimora_types::{BankId, Currency, Height};
-use parking_lot::Mutex;
 
+use super::history::History;
 use super::history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
-use super::{History, ReadableState};
+use super::history_store::HistoryStore;
 use crate::error::{Result, catch_damage};
 use crate::index::Lookup;
 
 impl History {
     /// Records the loss of any absent entries up to `unchecked_height`, and resets that unless a run has a read
     /// error. Returns true if the loss reaches the log's `first_height`, and so must be made durable.
-    pub fn check_absent_entries(&mut self, first_height: Height) -> Result<bool> {
+    pub(super) fn check_absent_entries(&mut self, first_height: Height) -> Result<bool> {
         if self.unchecked_height == 0 {
             return Ok(false);
         }
@@ -64,18 +64,21 @@ impl History {
 /// Returns a height that no entry exceeds which a merge has dropped from the start of the account's history.
 /// That cannot be told from pruning if the damaged bucket held nothing but oldest chunks.
 pub(crate) fn bound_dropped_entries(
-    readable: &Mutex<ReadableState>,
+    history: &HistoryStore,
     bank: BankId,
     currency: Currency,
 ) -> Result<Height> {
-    let entry_count = readable.lock().history.get_entry_count(bank, currency);
-    let start_lookup =
-        |number| (readable.lock().history).start_chunk_lookup(bank, currency, number);
+    let entry_count = history.lock_entries().get_entry_count(bank, currency);
+    let start_lookup = |number| {
+        history
+            .lock_entries()
+            .start_chunk_lookup(bank, currency, number)
+    };
     let number = find_first_chunk(entry_count, start_lookup)?;
     let entries = number.map_or(Ok(Vec::new()), |it| read_entries(start_lookup(it)))?;
     // The loss of a missing entry is recorded.
     let oldest_height = (entries.first()).map_or(Height::MAX, |it| it.get_height().unwrap_or(0));
-    let runs = readable.lock().history.list_runs();
+    let runs = history.lock_entries().list_runs();
     let merged_runs = runs
         .iter()
         .map(|run| run.descriptor)
@@ -87,12 +90,12 @@ pub(crate) fn bound_dropped_entries(
 /// Returns the height of a stored entry of the account from `index` on, which follows a hole or is the one
 /// at `index`. Returns `None` if the search finds none.
 pub(crate) fn find_stored_height(
-    readable: &Mutex<ReadableState>,
+    history: &HistoryStore,
     bank: BankId,
     currency: Currency,
     index: u64,
 ) -> Result<Option<Height>> {
-    let entry_count = readable.lock().history.get_entry_count(bank, currency);
+    let entry_count = history.lock_entries().get_entry_count(bank, currency);
     let (mut first_number, mut end_number) = (
         index / CHUNK_ENTRY_COUNT,
         entry_count.div_ceil(CHUNK_ENTRY_COUNT),
@@ -100,7 +103,9 @@ pub(crate) fn find_stored_height(
     let mut stored_height = None;
     while first_number < end_number {
         let number = first_number.midpoint(end_number);
-        let lookup = (readable.lock().history).start_chunk_lookup(bank, currency, number);
+        let lookup = history
+            .lock_entries()
+            .start_chunk_lookup(bank, currency, number);
         let entries = match read_entries(lookup) {
             Err(error) if error.is_damage() && !error.is_unreadable() => Vec::new(),
             result => result?,

@@ -1,6 +1,7 @@
 //! What execution derives from the log: the ledger, its two logs of records, account history and evidence.
 
 mod checkpoint;
+mod damage_registry;
 mod entry_resolver;
 mod evidence;
 mod history;
@@ -9,10 +10,13 @@ mod history_checkpoint;
 mod history_chunk;
 mod history_gaps;
 mod history_queue;
+mod history_recovery;
+mod history_store;
 mod id_logs;
 mod migration;
-mod readable;
 mod restore;
+mod retention_state;
+mod shared;
 mod stored;
 
 use std::sync::Arc;
@@ -26,18 +30,16 @@ use dimora_types::{
     Block, Evidence, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord, View,
 };
 pub(crate) use entry_resolver::EntryResolver;
-pub(crate) use evidence::{EvidenceSet, load_evidence, reread_evidence};
-pub(crate) use history::History;
+pub(crate) use evidence::read_evidence_file;
 pub(crate) use history_check::import_history;
-pub(crate) use history_checkpoint::write_history_checkpoint;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
 pub(crate) use history_gaps::{bound_dropped_entries, find_stored_height};
 use history_queue::{HistoryQueue, QueuedEntry};
+pub(crate) use history_recovery::{bound_history_loss, check_absent_entries};
 pub(crate) use id_logs::FlushedLogs;
 use id_logs::PerLog;
-use parking_lot::Mutex;
-pub(crate) use readable::ReadableState;
 pub(crate) use restore::StateSource;
+pub(crate) use shared::SharedState;
 pub(crate) use stored::{StoredHistory, StoredState, read_checked_ledger, retry_read};
 
 use crate::directory::DataDirectory;
@@ -52,7 +54,7 @@ const DUE_HISTORY_ENTRY_COUNT: usize = 8192;
 pub(crate) struct State {
     pub ledger: Ledger,
     pub last_proposal: Option<Arc<SignedProposal>>,
-    pub readable: Arc<Mutex<ReadableState>>,
+    pub shared: Arc<SharedState>,
     pub ids: PerLog<IdIndex>,
     context: IndexContext,
     history_queue: HistoryQueue,
@@ -60,13 +62,13 @@ pub(crate) struct State {
     new_entry_count: usize,
     history_job: Option<JobHandle<()>>,
     history_worker: Worker,
-    /// The copy in `readable`, whose lock a block takes only if they have changed.
+    /// The copy in `shared`, whose lock a block takes only if they have changed.
     time_falls: TimeFalls,
 }
 
 struct StateAccess<'a> {
     ids: &'a mut PerLog<IdIndex>,
-    readable: &'a Mutex<ReadableState>,
+    shared: &'a SharedState,
     entries: Vec<QueuedEntry>,
 }
 
@@ -85,23 +87,23 @@ impl State {
         };
         let ledger = Ledger::decode_snapshot(&source.cluster, &checkpoint.ledger)?;
         let ids = PerLog::open(&context, options, checkpoint.ids, &ledger)?;
-        let readable = &mut *source.readable.lock();
-        readable.checkpoint_height = ledger.height();
-        readable.page_files = ids.list_page_files();
-        readable.damaged_page_files.clear();
-        readable.time_falls = ledger.time_falls();
-        readable.history.skip_to_ledger(&ledger);
-        (readable.evidence).record_missing_views(ledger.list_evidence_views());
+        let shared = &source.shared;
+        shared.checkpoint.set_height(ledger.height());
+        shared.checkpoint.set_page_files(ids.list_page_files());
+        shared.damage.clear_page_files();
+        shared.history.set_time_falls(ledger.time_falls());
+        shared.history.lock_entries().skip_to_ledger(&ledger);
+        (shared.history.evidence()).record_unstored_views(ledger.list_evidence_views());
         Ok(Self {
             time_falls: ledger.time_falls(),
             ids,
             ledger,
             last_proposal: checkpoint.last_proposal,
-            history_queue: readable.history.queue.clone(),
+            history_queue: shared.history.lock_entries().queue.clone(),
             new_entry_count: 0,
             history_job: None,
             history_worker: Worker::start("storage-history", options.uses_threads)?,
-            readable: source.readable.clone(),
+            shared: shared.clone(),
             context,
         })
     }
@@ -111,7 +113,7 @@ impl State {
         self.ids.window.prepare_block(block)?;
         let mut access = StateAccess {
             ids: &mut self.ids,
-            readable: &self.readable,
+            shared: &self.shared,
             entries: Vec::with_capacity(2 * block.transfer_count()),
         };
         let outcomes =
@@ -132,7 +134,7 @@ impl State {
         }
         let time_falls = self.ledger.time_falls();
         if time_falls != self.time_falls {
-            self.readable.lock().time_falls = time_falls.clone();
+            self.shared.history.set_time_falls(time_falls.clone());
             self.time_falls = time_falls;
         }
         self.last_proposal = Some(block.proposal.clone());
@@ -149,7 +151,7 @@ impl State {
                 ..Checkpoint::new(self.last_proposal.clone(), &self.ledger)
             },
             ids,
-            readable: self.readable.clone(),
+            shared: self.shared.clone(),
         }
     }
 
@@ -167,10 +169,10 @@ impl State {
             self.history_job = None;
         }
         if self.history_job.is_none() && self.new_entry_count >= DUE_HISTORY_ENTRY_COUNT {
-            let readable = self.readable.clone();
+            let shared = self.shared.clone();
             self.new_entry_count = 0;
             self.history_job = Some(self.history_worker.submit(move || {
-                let history = &mut readable.lock().history;
+                let mut history = shared.history.lock_entries();
                 history.apply_queue();
                 history.advance_merges()
             }));
@@ -224,6 +226,9 @@ impl LedgerStore for StateAccess<'_> {
     }
 
     fn put_evidence(&mut self, view: View, evidence: &Evidence) {
-        self.readable.lock().evidence.insert(view, evidence.clone());
+        self.shared
+            .history
+            .evidence()
+            .insert(view, evidence.clone());
     }
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dimora_types::ClusterFile;
-use parking_lot::Mutex;
 
+use super::history_recovery::open_shared_state;
 use super::migration::{migrate_version_1, read_checkpoint_or_copy};
-use super::{Checkpoint, ReadableState, State};
+use super::{Checkpoint, SharedState, State};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage};
 use crate::ids::IdCheckpoint;
@@ -21,7 +21,7 @@ pub(crate) struct StateSource {
     pub directory: DataDirectory,
     pub cluster: ClusterFile,
     pub options: StoreOptions,
-    pub readable: Arc<Mutex<ReadableState>>,
+    pub shared: Arc<SharedState>,
 }
 
 impl StateSource {
@@ -33,7 +33,7 @@ impl StateSource {
     ) -> Result<Self> {
         migrate_version_1(&directory)?;
         Ok(Self {
-            readable: Arc::new(Mutex::new(ReadableState::open(&directory, options)?)),
+            shared: Arc::new(open_shared_state(&directory, options)?),
             directory,
             cluster: cluster.clone(),
             options: options.clone(),
@@ -59,7 +59,7 @@ impl StateSource {
         mut damage: StorageError,
         has_first_block: bool,
     ) -> Result<Option<State>> {
-        self.readable.lock().damage_count += 1;
+        self.shared.damage.count_finding();
         let mut rebuilt_logs = BTreeSet::new();
         loop {
             let previous_count = rebuilt_logs.len();

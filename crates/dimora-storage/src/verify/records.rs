@@ -9,7 +9,7 @@ use super::replay::Replay;
 use crate::backup::Completeness;
 use crate::directory::DataDirectory;
 use crate::log::LogReader;
-use crate::state::{StoredHistory, load_evidence};
+use crate::state::{StoredHistory, read_evidence_file};
 
 /// Compares the stored history and evidence with those of a replay from block 1.
 pub(super) fn compare_records(
@@ -21,19 +21,20 @@ pub(super) fn compare_records(
     committee: &Committee,
 ) -> Result<(), VerifyError> {
     replay.executor.wait_for_background_work()?;
-    let derived = &mut *replay.executor.readable_state().lock();
+    let derived = &replay.executor.shared_state().history;
     // A backup of format 2 may have all blocks, and the history of a node that had pruned some.
     let is_served = completeness == Completeness::NotABackup;
     if let Some(history) = history
-        && let Some((bank, currency)) = history.find_difference(&mut derived.history, is_served)?
+        && let Some((bank, currency)) =
+            history.find_difference(&mut derived.lock_entries(), is_served)?
     {
         return Err(VerifyError::WrongHistory { bank, currency });
     }
     for view in evidence_views.iter().copied().map(View) {
-        let stored = load_evidence(directory, view, None)?;
-        let listed = derived.evidence.list_views(view, 1).pop();
-        let is_valid = match listed.filter(|it| it.0 == view) {
-            Some((_, unsaved)) => load_evidence(&derived.directory, view, unsaved)? == stored,
+        let stored = read_evidence_file(directory, view)?;
+        let listed = derived.evidence().list_views(view, 1).pop();
+        let is_valid = match listed.filter(|it| *it == view) {
+            Some(_) => derived.evidence().load_evidence(view)? == stored,
             // A backup's evidence may be ahead of its log, and a restore drops it.
             None => {
                 !is_served

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::{Disk, DiskFile, DiskSpace};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 const SECTOR_BYTES: u64 = 512;
 const EIO: i32 = 5;
@@ -18,6 +18,8 @@ const ENOSPC: i32 = 28;
 pub struct FaultyDisk {
     pub inner: SimulatedDisk,
     state: Arc<Mutex<DiskState>>,
+    /// Listings, opens, reads and syncs wait while it is locked for writing.
+    gate: Arc<RwLock<()>>,
 }
 
 #[derive(Default)]
@@ -53,13 +55,21 @@ struct FaultyFile {
     inner: Arc<dyn DiskFile>,
     state: Arc<Mutex<FileState>>,
     disk: Arc<Mutex<DiskState>>,
+    gate: Arc<RwLock<()>>,
     _open_files: Arc<()>,
 }
 
 impl FaultyDisk {
     pub fn new(inner: SimulatedDisk) -> Self {
-        let state = Arc::default();
-        Self { inner, state }
+        Self {
+            inner,
+            ..Self::default()
+        }
+    }
+
+    /// The disk hangs until the result is dropped.
+    pub fn start_hang(&self) -> RwLockWriteGuard<'_, ()> {
+        self.gate.write()
     }
 
     pub fn set_sync_failure(&self, fails_syncs: bool) {
@@ -133,6 +143,10 @@ impl FaultyDisk {
         self.state.lock().sync_count
     }
 
+    pub fn count_open_files(&self) -> usize {
+        Arc::strong_count(&self.state.lock().open_files) - 1
+    }
+
     pub fn get_max_open_file_count(&self) -> usize {
         self.state.lock().max_open_file_count
     }
@@ -143,6 +157,7 @@ impl FaultyDisk {
     }
 
     fn count_operation(&self) {
+        drop(self.gate.read());
         let scheduled = self.state.lock().action.take();
         match scheduled {
             Some((0, action)) => action(),
@@ -164,6 +179,7 @@ impl FaultyDisk {
             inner,
             state,
             disk: self.state.clone(),
+            gate: self.gate.clone(),
             _open_files: disk.open_files.clone(),
         })
     }
@@ -222,6 +238,7 @@ fn list_sectors(offset: u64, length: usize) -> std::ops::Range<u64> {
 
 impl DiskFile for FaultyFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        drop(self.gate.read());
         let (mut state, sectors) = (self.state.lock(), list_sectors(offset, buffer.len()));
         if self.disk.lock().fails_large_reads && self.get_size()? >= 2048 {
             return Err(io::Error::from_raw_os_error(EIO));
@@ -261,6 +278,7 @@ impl DiskFile for FaultyFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        drop(self.gate.read());
         self.inner.sync()?;
         self.disk.lock().sync_count += 1;
         let mut state = self.state.lock();

@@ -181,10 +181,11 @@ fn an_archive_has_no_available_space_while_moves_fail() {
         local_segment_count: 0,
     };
     let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    let mut archiver = maintenance.take_archiver().unwrap();
     for is_failing in [true, false] {
         node.archive.set_sync_failure(is_failing);
-        assert_eq!(maintenance.process_sealed_segments().is_err(), is_failing);
-        let space = maintenance.get_archive_space().unwrap().unwrap();
+        assert_eq!(archiver.archive_next_segment().is_err(), is_failing);
+        let space = archiver.measure_space().unwrap().unwrap();
         assert_eq!(space.available_bytes == 0, is_failing);
     }
 }
@@ -238,9 +239,10 @@ fn an_archive_has_no_available_space_while_its_measurement_fails() {
     node.archive.set_available_percent(50);
     let reader = node.open_store(1).unwrap().reader;
     let mut maintenance = Maintenance::new(reader, Retention::KeepAll).unwrap();
+    let mut archiver = maintenance.take_archiver().unwrap();
     for is_failing in [false, true, false] {
         node.archive.set_measurement_failure(is_failing);
-        let space = maintenance.get_archive_space().unwrap().unwrap();
+        let space = archiver.measure_space().unwrap().unwrap();
         assert_eq!(space.available_bytes == 0, is_failing);
         assert_eq!(space.total_bytes, 100 << 30);
     }

@@ -1,8 +1,5 @@
 //! Each test shows an open bug of the README's known issues, and fails once that bug is fixed.
 
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
-
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::NodeId;
@@ -10,11 +7,10 @@ use dimora_types::NodeId;
 use crate::backup::copy_disk;
 use crate::damage::prune_store;
 use crate::device_errors::count_lost_entries;
-use crate::faulty_disk::FaultyDisk;
 use crate::format::load_fixture;
 use crate::identity::{create_owner, open_as};
 use crate::restore::{forge_node_table, restore_disk};
-use crate::script::{Script, create_options};
+use crate::script::Script;
 
 /// A node's own checkpoint can be ahead of its certificates too.
 #[test]
@@ -62,37 +58,5 @@ fn a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks() {
         count_lost(&restored),
         0,
         "the restore lacks entries of its own blocks"
-    );
-}
-
-/// One thread moves, scrubs and repairs the segments, and calls the archive without a timeout.
-#[test]
-#[should_panic(expected = "the maintenance waits for the archive")]
-fn the_maintenance_continues_while_the_archive_hangs() {
-    let (script, archive) = (Script::new(30), FaultyDisk::default());
-    let options = StoreOptions {
-        archive: Some(Arc::new(archive.clone())),
-        ..create_options()
-    };
-    let disk = Arc::new(SimulatedDisk::default());
-    let mut store = Store::open(disk, &script.cluster.file, options).unwrap();
-    script.advance_store(&mut store, 30);
-    let retention = Retention::Archive {
-        local_segment_count: 0,
-    };
-    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
-    let (return_sender, return_receiver) = mpsc::channel();
-    let (result_sender, result_receiver) = mpsc::channel();
-    // The archive's next operation blocks until the step has returned, or for one second.
-    archive.schedule_action(0, move || {
-        let result = return_receiver.recv_timeout(Duration::from_secs(1));
-        result_sender.send(result).unwrap();
-    });
-    _ = maintenance.process_sealed_segments();
-    _ = return_sender.send(());
-    let result = result_receiver.recv_timeout(Duration::from_secs(60));
-    assert!(
-        result.unwrap().is_ok(),
-        "the maintenance waits for the archive"
     );
 }

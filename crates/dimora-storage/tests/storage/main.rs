@@ -15,6 +15,7 @@ mod format;
 mod full_archive;
 mod headers;
 mod history;
+mod hung_archive;
 mod id_window;
 mod identity;
 mod known_issues;

@@ -101,6 +101,7 @@ fn build_hooks(
         }),
         cut_policy: can_be_hostile.then(|| injector.adversary.create_cut_policy()),
         wrap_disk: Box::new(move |disk| for_disk.wrap_disk(disk, can_lose_power)),
+        wrap_archive: Box::new(|disk| disk),
         wall_clock: Arc::new(move || for_clock.read_clock()),
         response_filter: Arc::new(move |message| Some(for_responses.filter_response(message))),
         connector: Arc::new(injector.connector.clone()),

@@ -7,17 +7,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use dimora_types::{
-    Block, BlockCertificate, ChainError, Committee, Digest, Height, SignedBatch, SignedProposal,
-    Tip, admit_block, admit_certificate, admit_proposal,
-};
+use dimora_types::{ChainError, Committee, Height, SignedProposal, Tip, admit_proposal};
 
-use super::scrub::BACKFILL_RESERVE_BYTES;
-use super::{Maintenance, install_segment, remove_temporary_segment, set_pruned_marker};
+use super::claims::SegmentClaims;
+use super::pruner::set_pruned_marker;
+use super::repair_source::{RepairError, RepairSource, fetch_block};
+use super::segment_files::{install_segment, remove_temporary_segment};
 use crate::directory::DataDirectory;
 use crate::disk::check_space;
-use crate::error::StorageError;
 use crate::log::LogAppender;
+use crate::reader::Reader;
+
+/// A node that prunes stops fetching older blocks before less than this is free.
+pub(super) const BACKFILL_RESERVE_BYTES: u64 = 4 << 30;
 
 /// Unconfirmed certificates that are at most this far apart share a range, which keeps their list short.
 const MAX_BRIDGED_BLOCK_COUNT: Height = 64;
@@ -25,62 +27,55 @@ const MAX_BRIDGED_BLOCK_COUNT: Height = 64;
 /// What a repair writes before it has followed the proposals to the next segment, in segment sizes.
 const MAX_UNPROVED_SEGMENT_COUNT: u64 = 2;
 
-/// One peer's blocks. A method returns `None` if the peer does not answer in time.
-pub trait RepairSource {
-    fn fetch_proposal(
-        &mut self,
-        height: Height,
-    ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)>;
-
-    /// Returns a batch of the block whose proposal was fetched last.
-    fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>>;
+#[derive(Clone)]
+pub(super) struct Repairer {
+    reader: Reader,
+    claims: Arc<SegmentClaims>,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum RepairError {
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-    #[error("the peer did not supply block {0}")]
-    Unavailable(Height),
-    #[error("block {height} from the peer is invalid: {cause}")]
-    Chain { height: Height, cause: ChainError },
-}
+impl Repairer {
+    pub fn new(reader: Reader, claims: Arc<SegmentClaims>) -> Self {
+        Self { reader, claims }
+    }
 
-impl Maintenance {
-    /// Repairs the `heights` that the scrub has reported. On failure nothing has changed, and the
-    /// caller may try another source.
+    /// Writes the segment to `target`, or else to the directory that holds it now. On failure nothing has
+    /// changed, and the caller may try another source.
     pub fn repair_blocks(
-        &mut self,
+        &self,
+        target: Option<&DataDirectory>,
         heights: Range<Height>,
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
-        let log = self.reader.log.clone();
-        let opened = log.open_segment_file(heights.start);
-        let directory = opened.map_or(&log.directory, |(directory, _)| directory);
+        let _claim = self.claims.claim_blocks(&heights)?;
+        let log = &self.reader.log;
+        let directory = target.unwrap_or_else(|| {
+            let opened = log.open_segment_file(heights.start);
+            opened.map_or(&log.directory, |(directory, _)| directory)
+        });
         self.write_segment(directory, heights, committee, source)
     }
 
-    /// If `directory` is the archive and is full or read-only, it writes to the data directory, from
-    /// which the retention moves the segment later.
-    pub(super) fn write_segment(
-        &mut self,
+    /// If `directory` is the archive and is full, read-only or stalled, it writes to the data directory,
+    /// from which the archiver moves the segment later.
+    fn write_segment(
+        &self,
         directory: &DataDirectory,
         heights: Range<Height>,
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
-        let log = self.reader.log.clone();
+        let log = &self.reader.log;
         let result = self.write_blocks(directory, heights.clone(), committee, source);
-        let is_read_only =
-            matches!(&result, Err(RepairError::Storage(error)) if error.is_read_only());
-        // A read-only file system refuses the removal too. A later start removes the files.
-        if !is_read_only {
+        let is_unwritable = matches!(&result, Err(RepairError::Storage(error))
+            if error.is_read_only() || error.is_timeout() && !std::ptr::eq(directory, &log.directory));
+        // Such a file system refuses the removal too. A later start removes the files.
+        if !is_unwritable {
             remove_temporary_segment(directory, heights.start)?;
         }
         let is_full =
             matches!(&result, Err(RepairError::Storage(error)) if error.is_out_of_space());
-        if (is_full || is_read_only) && !std::ptr::eq(directory, &log.directory) {
+        if (is_full || is_unwritable) && !std::ptr::eq(directory, &log.directory) {
             let reserve_bytes = self.compute_reserve_bytes(&heights);
             if check_space(&*log.directory.disk, 0, Some(reserve_bytes)).is_ok() {
                 return self.write_segment(&log.directory, heights, committee, source);
@@ -100,7 +95,7 @@ impl Maintenance {
     }
 
     fn write_blocks(
-        &mut self,
+        &self,
         directory: &DataDirectory,
         heights: Range<Height>,
         committee: &Committee,
@@ -164,12 +159,10 @@ impl Maintenance {
         }
         (self.reader.headers)
             .add_unconfirmed(&unconfirmed, || install_segment(log, directory, appender))?;
-        self.clear_damage(&heights);
+        self.reader.state.damage.clear_blocks(&heights);
         if heights.start == 1 {
             set_pruned_marker(&self.reader, false)?;
         }
-        // The pass continues here, so it checks the new segment and returns to the rest of a gap.
-        self.scrubbed_from = heights.end;
         Ok(())
     }
 
@@ -220,21 +213,4 @@ impl Maintenance {
 fn build_fork_error(height: Height) -> RepairError {
     let cause = ChainError::WrongParent;
     RepairError::Chain { height, cause }
-}
-
-pub(super) fn fetch_block(
-    height: Height,
-    parent: Option<&SignedProposal>,
-    committee: &Committee,
-    source: &mut dyn RepairSource,
-) -> Result<(Block, Option<Arc<BlockCertificate>>), RepairError> {
-    let (proposal, certificate) = source
-        .fetch_proposal(height)
-        .ok_or(RepairError::Unavailable(height))?;
-    let block = admit_block(committee, parent, proposal, |digest| {
-        source.fetch_batch(digest)
-    });
-    let block = block.map_err(|cause| RepairError::Chain { height, cause })?;
-    let certificate = certificate.and_then(|it| admit_certificate(committee, &block.proposal, it));
-    Ok((block, certificate))
 }

@@ -1,26 +1,29 @@
 //! Finds damaged and missing blocks, from the newest segment to the oldest.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use dimora_types::Height;
+use dimora_types::{Committee, Height};
 
-use super::{Maintenance, Retention, save_table};
+use super::adopter::Adopter;
+use super::claims::SegmentClaims;
+use super::repairer::BACKFILL_RESERVE_BYTES;
+use super::segment_files::{record_damaged_blocks, record_missing_blocks, save_table};
+use super::state_scrubber::StateScrubber;
 use crate::disk::check_space;
 use crate::error::{Result, tolerate_damage};
-use crate::log::{LogReader, SegmentScan, UncheckedSegments, read_table};
+use crate::log::{LogReader, SegmentScan, read_table};
+use crate::reader::Reader;
 
 /// A gap in the log is fetched from its end in segments of this many blocks.
 const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
-
-/// A node that prunes stops fetching older blocks before less than this is free.
-pub(super) const BACKFILL_RESERVE_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ScrubStep {
     /// A file has been read, and needs no block from a peer.
     Intact { size_bytes: u64 },
-    /// These blocks need [`Maintenance::repair_blocks`].
+    /// These blocks need [`crate::Maintenance::repair_blocks`].
     Damaged(Range<Height>),
     /// The active segment is damaged. The next group commit seals it, and a step after that
     /// reports its blocks.
@@ -29,16 +32,48 @@ pub enum ScrubStep {
     PassComplete,
 }
 
-impl Maintenance {
-    /// If execution waits for a block, or a read has met new damage in one, makes its segment the next
-    /// to be scrubbed, and returns true. [`Self::resume_pass`] must follow that step and its repair.
+pub(super) struct Scrubber {
+    reader: Reader,
+    claims: Arc<SegmentClaims>,
+    adopter: Adopter,
+    /// The pass ends with the page files and the history.
+    state_scrubber: StateScrubber,
+    /// The pass goes from new to old, and has visited the blocks from this height on.
+    scrubbed_from: Height,
+    /// The value of `scrubbed_from` before a step out of turn.
+    interrupted_from: Option<Height>,
+    /// True if a step of this pass has failed, and so may have skipped a file.
+    has_step_failed: bool,
+}
+
+impl Scrubber {
+    pub fn new(reader: Reader, claims: Arc<SegmentClaims>, adopter: Adopter) -> Self {
+        Self {
+            state_scrubber: StateScrubber::new(reader.clone()),
+            reader,
+            claims,
+            adopter,
+            scrubbed_from: Height::MAX,
+            interrupted_from: None,
+            has_step_failed: false,
+        }
+    }
+
+    pub fn set_committee(&mut self, committee: Committee) {
+        self.adopter.set_committee(committee);
+    }
+
+    /// Continues the pass at a repair that ends at `end_height`, so that it checks the new segment and
+    /// returns to the rest of a gap.
+    pub fn return_to_repair(&mut self, end_height: Height) {
+        self.scrubbed_from = end_height;
+    }
+
     pub fn prioritize_awaited_block(&mut self) -> bool {
         let ranges = self.reader.log.list_sealed_ranges();
         let find_range = |height| ranges.iter().find(|range| range.contains(&height));
         let first_height = self.reader.get_first_height();
-        let is_known = |range: &Range<Height>| {
-            (self.reader.state.lock().damaged_ranges).contains_key(&range.end)
-        };
+        let is_known = |range| self.reader.state.damage.contains_blocks(range);
         let suspect_height = self.reader.log.suspect_height.lock().take();
         let suspect_height = suspect_height
             .filter(|it| *it >= first_height && !find_range(*it).is_some_and(is_known));
@@ -56,7 +91,6 @@ impl Maintenance {
         true
     }
 
-    /// Returns to where the pass was before [`Self::prioritize_awaited_block`], so that it skips no segment.
     pub fn resume_pass(&mut self) {
         self.scrubbed_from = self.interrupted_from.take().unwrap_or(self.scrubbed_from);
     }
@@ -65,17 +99,20 @@ impl Maintenance {
     /// if execution waits for one, or if the store does not prune, so a node that joined from a
     /// snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
-        let state_cursor = self.state_cursor;
+        let state_cursor = self.state_scrubber.cursor();
         let result = self.check_next_segment();
         // A step out of turn skips no segment, since the pass resumes where it was.
-        let has_advanced = self.interrupted_from.is_none() || self.state_cursor != state_cursor;
+        let has_advanced =
+            self.interrupted_from.is_none() || self.state_scrubber.cursor() != state_cursor;
         self.has_step_failed |= result.is_err() && has_advanced;
         let step = result?;
         match &step {
-            ScrubStep::Damaged(heights) => drop(self.record_range(heights)),
+            ScrubStep::Damaged(heights) => _ = record_missing_blocks(&self.reader, heights),
             ScrubStep::PassComplete if self.interrupted_from.is_none() => {
                 let has_step_failed = std::mem::take(&mut self.has_step_failed);
-                self.reader.state.lock().has_scrubbed_all |= !has_step_failed;
+                if !has_step_failed {
+                    self.reader.state.damage.record_complete_pass();
+                }
             }
             _ => {}
         }
@@ -96,7 +133,7 @@ impl Maintenance {
         else {
             let first_height = log.get_first_height();
             let is_awaited = (self.reader.get_awaited_height()).is_some_and(|it| it < first_height);
-            let keeps_history = !matches!(self.retention, Retention::Prune { .. });
+            let keeps_history = self.reader.state.retention.keeps_history();
             // The disk of a node that prunes may be too small for every block.
             let has_space =
                 || check_space(&*log.directory.disk, 0, Some(BACKFILL_RESERVE_BYTES)).is_ok();
@@ -106,15 +143,14 @@ impl Maintenance {
             {
                 return self.report_gap(0, 1..first_height);
             }
-            if let Some(size_bytes) = self.scrub_next_state_file()? {
+            if let Some(size_bytes) = self.state_scrubber.scrub_next_file()? {
                 return Ok(ScrubStep::Intact { size_bytes });
             }
-            self.state_cursor = Default::default();
+            self.state_scrubber.restart_pass();
             if self.reader.get_damaged_height().is_none() {
-                self.quarantine_superseded_segments()?;
+                self.adopter.quarantine_superseded_segments()?;
             }
-            // A read error may have passed.
-            (self.unchecked_segments.iter_mut()).for_each(UncheckedSegments::forget_rejections);
+            self.adopter.forget_rejections();
             self.reader.headers.scrub_files()?;
             self.scrubbed_from = Height::MAX;
             return Ok(ScrubStep::PassComplete);
@@ -123,7 +159,7 @@ impl Maintenance {
         let has_unchecked_segments = !log.list_unchecked_segments(0..heights.end).is_empty();
         let Some(scan) = scan_from_device(log, heights.start)? else {
             if has_unchecked_segments {
-                self.record_damage(&heights);
+                record_damaged_blocks(&self.reader, &heights);
                 return self.report_gap(heights.start, heights);
             }
             return Ok(self.report_damage(heights));
@@ -144,40 +180,20 @@ impl Maintenance {
         {
             return Ok(self.report_damage(heights));
         }
-        self.clear_damage(&heights);
-        let (directory, file) = log.open_segment_file(heights.start)?;
-        if read_table(directory, &file, heights.start)?.as_ref() != Some(&scan.segment.table) {
-            save_table(directory, &scan.segment)?;
+        self.reader.state.damage.clear_blocks(&heights);
+        // The archiver writes the table of a segment that it moves.
+        if let Ok(_claim) = self.claims.claim_blocks(&heights) {
+            let (directory, file) = log.open_segment_file(heights.start)?;
+            if read_table(directory, &file, heights.start)?.as_ref() != Some(&scan.segment.table) {
+                save_table(directory, &scan.segment)?;
+            }
         }
         Ok(ScrubStep::Intact { size_bytes })
     }
 
     fn report_damage(&self, heights: Range<Height>) -> ScrubStep {
-        self.record_damage(&heights);
+        record_damaged_blocks(&self.reader, &heights);
         ScrubStep::Damaged(heights)
-    }
-
-    /// Like [`Self::record_range`], for blocks that this node has held.
-    pub(super) fn record_damage(&self, heights: &Range<Height>) {
-        let is_new = self.record_range(heights);
-        self.reader.state.lock().damage_count += u64::from(is_new);
-    }
-
-    /// Records that `heights` need a repair, and returns true unless that was known.
-    fn record_range(&self, heights: &Range<Height>) -> bool {
-        let is_new = !(self.reader.state.lock().damaged_ranges).contains_key(&heights.end);
-        if is_new {
-            let is_unreadable = |height: &Height| self.reader.log.read_block(*height).is_err();
-            let height = heights.clone().find(is_unreadable).unwrap_or(heights.start);
-            (self.reader.state.lock().damaged_ranges).insert(heights.end, height);
-        }
-        is_new
-    }
-
-    /// The log holds the blocks of `heights` intact, or has pruned them.
-    pub(super) fn clear_damage(&self, heights: &Range<Height>) {
-        let damaged_ranges = &mut self.reader.state.lock().damaged_ranges;
-        damaged_ranges.retain(|end, _| !heights.contains(&(end - 1)));
     }
 
     /// A commit that is being written looks like a torn tail, which is no damage.
@@ -197,27 +213,20 @@ impl Maintenance {
     /// Reports the end of `gap`, which is in the segment at `first_height` or else 0, unless an archived
     /// segment holds it. The pass returns to the rest only if the repair succeeds.
     fn report_gap(&mut self, first_height: Height, gap: Range<Height>) -> Result<ScrubStep> {
-        if let Some(size_bytes) = self.adopt_segment(first_height..gap.end)? {
+        if let Some(size_bytes) = self.adopter.adopt_segment(first_height..gap.end)? {
+            self.return_to_repair(gap.end);
             return Ok(ScrubStep::Intact { size_bytes });
         }
         let mut start = gap
             .start
             .max(gap.end.saturating_sub(MAX_FETCHED_BLOCK_COUNT));
         // A segment starts with the proposal before it, which a peer must hold too.
-        let oldest_peer_height = self.reader.state.lock().oldest_peer_height;
+        let oldest_peer_height = self.reader.state.retention.get_oldest_peer_height();
         if let Some(height) = oldest_peer_height.filter(|it| (2..gap.end - 1).contains(it)) {
             start = start.max(height + 1);
         }
         // The peers may have pruned the blocks that the archive holds.
-        let candidates = (self.reader.log).list_unchecked_segments(0..gap.end);
-        if let Some(segments) = &mut self.unchecked_segments {
-            for first_height in candidates {
-                let end_height = segments.read_last_height(first_height)? + 1;
-                if end_height < gap.end {
-                    start = start.max(end_height);
-                }
-            }
-        }
+        start = start.max(self.adopter.find_archived_end(gap.end)?);
         self.scrubbed_from = self.scrubbed_from.min(start);
         Ok(ScrubStep::Damaged(start..gap.end))
     }

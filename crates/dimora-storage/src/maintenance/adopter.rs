@@ -3,12 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
+use dimora_types::{
+    Block, BlockCertificate, Committee, Digest, Height, SignedBatch, SignedProposal,
+};
 
-use super::{Maintenance, RepairError, RepairSource};
+use super::repair_source::{RepairError, RepairSource};
+use super::repairer::Repairer;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::layout::SEGMENT_NAMES;
-use crate::log::LogReader;
+use crate::log::{LogReader, UncheckedSegments};
 
 struct ArchiveSource {
     archive: LogReader,
@@ -46,12 +49,53 @@ impl RepairSource for ArchiveSource {
     }
 }
 
-impl Maintenance {
+pub(super) struct Adopter {
+    log: Arc<LogReader>,
+    repairer: Repairer,
+    /// `None` without an archive.
+    unchecked_segments: Option<UncheckedSegments>,
+    /// The keys against which an unchecked segment is verified.
+    committee: Committee,
+}
+
+impl Adopter {
+    pub fn new(log: Arc<LogReader>, repairer: Repairer, committee: Committee) -> Self {
+        Self {
+            unchecked_segments: log.archive.clone().map(UncheckedSegments::new),
+            log,
+            repairer,
+            committee,
+        }
+    }
+
+    pub fn set_committee(&mut self, committee: Committee) {
+        self.committee = committee;
+    }
+
+    /// Has the next search read the segments again that were of no use, since a read error may have passed.
+    pub fn forget_rejections(&mut self) {
+        (self.unchecked_segments.iter_mut()).for_each(UncheckedSegments::forget_rejections);
+    }
+
+    /// Returns the height after the last unchecked segment that ends before the block before `end_height`, or 0.
+    pub fn find_archived_end(&mut self, end_height: Height) -> Result<Height> {
+        let mut archived_end = 0;
+        if let Some(segments) = &mut self.unchecked_segments {
+            for first_height in self.log.list_unchecked_segments(0..end_height) {
+                let segment_end = segments.read_last_height(first_height)? + 1;
+                if segment_end < end_height {
+                    archived_end = archived_end.max(segment_end);
+                }
+            }
+        }
+        Ok(archived_end)
+    }
+
     /// Takes the last blocks of `heights` from a segment that holds them. `heights.start` is that of
     /// the log's own segment, or 0 before the first. Returns the size of the new segment, or `None`
     /// if the blocks must come from a peer.
-    pub(super) fn adopt_segment(&mut self, heights: Range<Height>) -> Result<Option<u64>> {
-        let log = self.reader.log.clone();
+    pub fn adopt_segment(&mut self, heights: Range<Height>) -> Result<Option<u64>> {
+        let log = self.log.clone();
         let candidates = log.list_unchecked_segments(0..heights.end);
         let (Some(directory), false) = (&log.archive, candidates.is_empty()) else {
             return Ok(None);
@@ -68,13 +112,15 @@ impl Maintenance {
                 block: None,
                 error: None,
             };
-            let committee = &self.committee.clone();
             // A segment that starts no later than the log's own can only complete that one.
             let start = first_height.max(heights.start);
-            let result = match start == heights.start {
-                true => self.repair_blocks(heights.clone(), committee, &mut source),
-                false => self.write_segment(directory, start..heights.end, committee, &mut source),
-            };
+            let target = (start > heights.start).then_some(directory);
+            let result = (self.repairer).repair_blocks(
+                target,
+                start..heights.end,
+                &self.committee,
+                &mut source,
+            );
             match result.map_err(|error| source.error.map_or(error, RepairError::Storage)) {
                 Ok(()) => return Ok(Some(log.open_segment_file(start)?.1.get_size()?)),
                 Err(RepairError::Storage(error)) if !error.is_damage() => return Err(error),
@@ -90,8 +136,8 @@ impl Maintenance {
 
     /// Sets aside the unchecked segments whose blocks the archive also holds in checked ones. The
     /// scrub must have found the whole log intact.
-    pub(super) fn quarantine_superseded_segments(&mut self) -> Result<()> {
-        let log = &self.reader.log;
+    pub fn quarantine_superseded_segments(&mut self) -> Result<()> {
+        let log = &self.log;
         let candidates = log.list_unchecked_segments(log.get_first_height()..Height::MAX);
         let (Some(segments), false) = (&mut self.unchecked_segments, candidates.is_empty()) else {
             return Ok(());

@@ -1,10 +1,10 @@
 //! Finds damage in the page files and in the runs of the account history before a lookup or a merge does.
 
-use super::Maintenance;
 use crate::error::{Result, catch_damage, tolerate_damage};
 use crate::ids::PageFileId;
 use crate::index::Run;
-use crate::state::write_history_checkpoint;
+use crate::reader::Reader;
+use crate::state::check_absent_entries;
 
 /// The buckets of one step, which hold about 40 MB of history.
 const STEP_BUCKET_COUNT: u64 = 4096;
@@ -20,9 +20,29 @@ pub(super) struct StateCursor {
     is_run_damaged: bool,
 }
 
-impl Maintenance {
+pub(super) struct StateScrubber {
+    reader: Reader,
+    cursor: StateCursor,
+}
+
+impl StateScrubber {
+    pub fn new(reader: Reader) -> Self {
+        Self {
+            reader,
+            cursor: StateCursor::default(),
+        }
+    }
+
+    pub fn cursor(&self) -> StateCursor {
+        self.cursor
+    }
+
+    pub fn restart_pass(&mut self) {
+        self.cursor = StateCursor::default();
+    }
+
     /// Checks the next part, and returns its size, or `None` at the end of the pass.
-    pub(super) fn scrub_next_state_file(&mut self) -> Result<Option<u64>> {
+    pub fn scrub_next_file(&mut self) -> Result<Option<u64>> {
         match self.scrub_next_page_file()? {
             None => self.scrub_next_history_part(),
             size_bytes => Ok(size_bytes),
@@ -30,8 +50,9 @@ impl Maintenance {
     }
 
     fn scrub_next_page_file(&mut self) -> Result<Option<u64>> {
-        let (cursor, state) = (&mut self.state_cursor, &self.reader.state);
-        let files = state.lock().page_files.clone();
+        let cursor = &mut self.cursor;
+        let state = &self.reader.state;
+        let files = state.checkpoint.list_page_files();
         let Some(file) = files.iter().find(|it| Some(it.id()) > cursor.page_file) else {
             return Ok(None);
         };
@@ -40,36 +61,26 @@ impl Maintenance {
         // It is opened again, since a start will need its name and its header too.
         let copy = file.open_copy(&self.reader.log.directory);
         let is_intact = tolerate_damage(copy.and_then(|it| it.verify_digest()))?.is_some();
-        let state = &mut *state.lock();
+        let current_files = state.checkpoint.list_page_files();
         if is_intact {
-            state.damaged_page_files.remove(&file.id());
-        } else if state
-            .page_files
-            .iter()
-            .any(|it| it.file.salt == file.file.salt)
-        {
-            state.damage_count += u64::from(state.damaged_page_files.insert(file.id()));
-            self.has_id_log_repair_failed = false;
+            state.damage.clear_page_file(file.id());
+        } else if (current_files.iter()).any(|it| it.file.salt == file.file.salt) {
+            state.damage.insert_page_file(file.id());
         }
         file.file.get_size().map(Some)
     }
 
     /// Repeats the start's search for holes once the read error that interrupted it has passed.
     fn resume_history_check(&self) -> Result<()> {
-        let first_height = self.reader.get_first_height();
-        let has_new_loss = {
-            let history = &mut self.reader.state.lock().history;
-            !history.has_read_error() && history.check_absent_entries(first_height)?
-        };
-        if has_new_loss {
-            write_history_checkpoint(&self.reader.state)?;
+        if self.reader.has_history_read_error() {
+            return Ok(());
         }
-        Ok(())
+        check_absent_entries(&self.reader.state, self.reader.get_first_height())
     }
 
     fn scrub_next_history_part(&mut self) -> Result<Option<u64>> {
-        let cursor = &mut self.state_cursor;
-        let runs = self.reader.state.lock().history.list_runs();
+        let cursor = &mut self.cursor;
+        let runs = self.reader.state.history.lock_entries().list_runs();
         let get_number = |run: &&Run| run.descriptor.number;
         let later_runs = runs
             .iter()
@@ -95,11 +106,15 @@ impl Maintenance {
         let result = run.verify_buckets(indexes);
         cursor.is_run_damaged |= result.is_err();
         if let Err(error) = catch_damage(result)? {
-            let state = &mut *self.reader.state.lock();
-            state.history.record_damage(&error, descriptor.retain_until);
-            state.damage_count += 1;
+            let state = &self.reader.state;
+            (state.history.lock_entries()).record_damage(&error, descriptor.retain_until);
+            state.damage.count_finding();
         } else if end_index == descriptor.bucket_count && !cursor.is_run_damaged {
-            self.reader.state.lock().history.clear_read_error(run);
+            self.reader
+                .state
+                .history
+                .lock_entries()
+                .clear_read_error(run);
         }
         Ok(Some(size_bytes))
     }

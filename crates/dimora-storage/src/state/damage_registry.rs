@@ -1,0 +1,98 @@
+//! What the store knows to be damaged, from the finding until the repair.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use dimora_types::Height;
+use parking_lot::Mutex;
+
+use crate::ids::PageFileId;
+
+#[derive(Default)]
+pub(crate) struct DamageRegistry {
+    finding_count: AtomicU64,
+    awaited_height: Mutex<Option<Height>>,
+    /// The first unreadable block of each range that no repair has supplied, by the range's end.
+    block_ranges: Mutex<BTreeMap<Height, Height>>,
+    /// Each value is true while a rebuild may still repair the file.
+    page_files: Mutex<BTreeMap<PageFileId, bool>>,
+    has_scrubbed_all: AtomicBool,
+}
+
+impl DamageRegistry {
+    pub fn count_finding(&self) {
+        self.finding_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn get_finding_count(&self) -> u64 {
+        self.finding_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the damaged or missing block for which execution waits.
+    pub fn get_awaited_height(&self) -> Option<Height> {
+        *self.awaited_height.lock()
+    }
+
+    pub fn set_awaited_height(&self, height: Option<Height>) {
+        *self.awaited_height.lock() = height;
+    }
+
+    /// Returns true if a range with the end of `heights` needs a repair.
+    pub fn contains_blocks(&self, heights: &Range<Height>) -> bool {
+        self.block_ranges.lock().contains_key(&heights.end)
+    }
+
+    pub fn insert_blocks(&self, heights: Range<Height>) {
+        self.block_ranges.lock().insert(heights.end, heights.start);
+    }
+
+    /// The log holds the blocks of `heights` intact, or has pruned them.
+    pub fn clear_blocks(&self, heights: &Range<Height>) {
+        (self.block_ranges.lock()).retain(|end, _| !heights.contains(&(end - 1)));
+    }
+
+    /// Returns the first unreadable block of the first range that reaches `first_height`.
+    pub fn find_block(&self, first_height: Height) -> Option<Height> {
+        let ranges = self.block_ranges.lock();
+        let mut later_ranges = ranges.range(first_height + 1..);
+        later_ranges.next().map(|(_, height)| *height)
+    }
+
+    pub fn contains_page_file(&self, id: PageFileId) -> bool {
+        self.page_files.lock().contains_key(&id)
+    }
+
+    /// Returns true if the file is damaged, and no rebuild has failed at it since the last finding.
+    pub fn is_rebuild_due(&self, id: PageFileId) -> bool {
+        self.page_files.lock().get(&id) == Some(&true)
+    }
+
+    pub fn insert_page_file(&self, id: PageFileId) {
+        if self.page_files.lock().insert(id, true).is_none() {
+            self.count_finding();
+        }
+    }
+
+    pub fn clear_page_file(&self, id: PageFileId) {
+        self.page_files.lock().remove(&id);
+    }
+
+    pub fn clear_page_files(&self) {
+        self.page_files.lock().clear();
+    }
+
+    /// A rebuild has left these files damaged, so another waits until the scrub finds damage again.
+    pub fn postpone_rebuilds(&self) {
+        (self.page_files.lock().values_mut()).for_each(|is_due| *is_due = false);
+    }
+
+    /// Returns true once a scrub pass has ended without a failed step. Its findings are visible then.
+    pub fn has_scrubbed_all(&self) -> bool {
+        self.has_scrubbed_all.load(Ordering::Acquire)
+    }
+
+    pub fn record_complete_pass(&self) {
+        self.has_scrubbed_all.store(true, Ordering::Release);
+    }
+}

@@ -1,0 +1,53 @@
+//! What this node and its peers have pruned.
+
+use dimora_types::Height;
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub(crate) struct RetentionState(Mutex<Values>);
+
+#[derive(Default)]
+struct Values {
+    pruned_below: Height,
+    has_pruned: bool,
+    keeps_history: bool,
+    oldest_peer_height: Option<Height>,
+}
+
+impl RetentionState {
+    /// The blocks below this height are pruned, so history that points at them can go too.
+    pub fn get_pruned_below(&self) -> Height {
+        self.0.lock().pruned_below
+    }
+
+    pub fn set_pruned_below(&self, height: Height) {
+        self.0.lock().pruned_below = height;
+    }
+
+    /// Returns true if the marker of pruning exists.
+    pub fn has_pruned(&self) -> bool {
+        self.0.lock().has_pruned
+    }
+
+    pub fn set_pruned(&self, has_pruned: bool) {
+        self.0.lock().has_pruned = has_pruned;
+    }
+
+    /// Returns true if the retention deletes no block.
+    pub fn keeps_history(&self) -> bool {
+        self.0.lock().keeps_history
+    }
+
+    pub fn set_keeps_history(&self, keeps_history: bool) {
+        self.0.lock().keeps_history = keeps_history;
+    }
+
+    /// Returns the oldest block that any peer claims to hold.
+    pub fn get_oldest_peer_height(&self) -> Option<Height> {
+        self.0.lock().oldest_peer_height
+    }
+
+    pub fn set_oldest_peer_height(&self, height: Option<Height>) {
+        self.0.lock().oldest_peer_height = height;
+    }
+}
