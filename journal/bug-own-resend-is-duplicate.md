@@ -17,3 +17,6 @@ A two-phase transfer that has ended reports the block of its end, so there the c
 **Cost.** The cache holds more at low loads, and no more at the peak. A resent duplicate takes one more round trip.
 
 **Test.** `resend_of_an_executed_request_gets_its_first_receipt`, `second_execution_of_a_call_is_no_duplicate`, `only_the_transfers_that_a_call_has_decided_are_no_duplicates`, `two_phase_transfer_that_ends_before_its_resend_is_no_duplicate`.
+
+**Replaced in rule version 4.** Those queries could time out, and the flag then stayed. The ledger now marks a duplicate that the same item of the same request
+has decided, so the client clears the flag with no query, and its 174 lines for this are gone. `second_execution_is_no_duplicate_while_the_nodes_answer_no_query` passes.

@@ -17,7 +17,8 @@ use std::str::FromStr;
 
 use dimora_types::{AccountEntry, Balance, BankId, Currency, Digest, hash_value};
 
-use crate::error::{ClientError, SelectionError};
+use crate::error::ClientError;
+use crate::selection_error::SelectionError;
 
 const CHECK_BYTES: usize = 4;
 const MAX_CHECK_COUNT: usize = 3;

@@ -7,8 +7,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
 use crate::cursor::Cursor;
-use crate::error::{ClientError, SelectionError};
+use crate::error::ClientError;
 use crate::pins::{BoundCount, TimeBounds};
+use crate::selection_error::SelectionError;
 use crate::statement::{StatementPage, StatementReader};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
