@@ -22,8 +22,10 @@ into the library (`open_period`), so all interfaces share it.
 | No pins for a suspended bank | That bank needs its statements most. A pin moves no money, so the ledger accepts it |
 | Pins for future times | A stolen key could pin every midnight of 359 years in a day, and empty the bank's statements. The ledger refuses them |
 
-**Reversed pins.** Pins are independent. If a reader whose clock is as fast as the nodes' pins a midnight four weeks ahead, the daily statement
-that later ends there has its start pinned after its end. It is refused, and the error says to skip that bound. A statement that
+**Reversed pins.** Pins are independent. At first, one query for the current month during a few seconds of fast node clocks pinned the month's end
+weeks early. So the client refuses a new bound that is over 5 minutes ahead of its own clock, the error that a bank's clock may have.
+A reader whose clock is as fast as the nodes' can still pin such a midnight. The daily statement
+that later ends there then has its start pinned after its end. It is refused, and the error says to skip that bound. A statement that
 starts there anyway repeats entries. Raising the lower pin at that point would heal a single chain, with the right dates. But a second
 reader that has already ended a statement at that pin would then lose entries with no error, so a pin never changes (argued).
 

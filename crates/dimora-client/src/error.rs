@@ -66,6 +66,13 @@ pub enum ClientError {
         lag.as_secs()
     )]
     SlowLedgerTime { lag: Duration },
+    /// A new bound has passed by ledger time, and is over 5 minutes ahead of the client's clock.
+    #[error(
+        "ledger time is {} s ahead of this host's clock, so the period may not have ended; try again \
+         when the nodes' clocks and this one agree",
+        lead.as_secs()
+    )]
+    FastLedgerTime { lead: Duration },
     /// The ledger ordered the request and ignored it.
     #[error("the ledger ignored the request ({0}): {description}", description = .0.description())]
     Failed(RequestFailure),
@@ -122,6 +129,7 @@ impl ClientError {
             | Self::NoQuorum { .. }
             | Self::TooManyPending { .. }
             | Self::SlowLedgerTime { .. }
+            | Self::FastLedgerTime { .. }
             | Self::UnsteadyLedgerTime
             | Self::Closed => ClientErrorKind::Retryable,
             Self::Incompatible { .. }
@@ -187,7 +195,9 @@ impl ClientError {
             Self::NoQuorum { .. } => "no_quorum",
             Self::Incompatible { .. } => "incompatible",
             Self::Refused(_) | Self::PeriodPruned { .. } | Self::CursorPruned { .. } => "refused",
-            Self::SlowLedgerTime { .. } | Self::UnsteadyLedgerTime => "period_open",
+            Self::SlowLedgerTime { .. }
+            | Self::FastLedgerTime { .. }
+            | Self::UnsteadyLedgerTime => "period_open",
             Self::RolledBack { .. } => "rolled_back",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",

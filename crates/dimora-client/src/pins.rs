@@ -3,13 +3,18 @@
 //! The first use of a past time searches for its count, and pins that in the ledger. Every later use gets
 //! the pinned count. So periods that share their bounds hold each entry once, whatever the clocks do.
 
+use std::time::Duration;
+
 use dimora_types::{Bound, Currency, Operation, Outcome, PinRequest, Pins, Timestamp};
 
 use crate::agreement::PruningQuorum;
-use crate::client::Client;
+use crate::client::{Client, read_wall_clock};
 use crate::error::ClientError;
 use crate::statement::StatementReader;
 use crate::time_search::Timeline;
+
+/// The error that a bank's clock may have.
+const MAX_CLOCK_ERROR: Duration = Duration::from_mins(5);
 
 /// The entry count of one time bound.
 #[derive(Clone, Copy)]
@@ -84,6 +89,9 @@ impl TimeBounds {
         let history = &reader.history;
         let new_from = self.from.filter(|_| self.pins.start.is_none());
         let new_to = self.get_unpinned_end();
+        for time in new_from.into_iter().chain(new_to) {
+            check_ledger_lead(time, reader.time())?;
+        }
         if new_from.or(new_to).is_some() && self.timeline.height < reader.height() {
             self.timeline = Timeline::read(&history.client).await?;
         }
@@ -152,6 +160,17 @@ impl TimeBounds {
     }
 }
 
+/// Refuses a new bound that has passed only by the nodes' clocks. If those are fast, its pin would end
+/// that period too early, and every period up to it would end before it starts.
+fn check_ledger_lead(bound: Timestamp, ledger_time: Timestamp) -> Result<(), ClientError> {
+    let wall_time = read_wall_clock();
+    if bound <= ledger_time && bound.duration_since(wall_time) > MAX_CLOCK_ERROR {
+        let lead = ledger_time.duration_since(wall_time);
+        return Err(ClientError::FastLedgerTime { lead });
+    }
+    Ok(())
+}
+
 impl StatementReader {
     /// Returns the number of entries before `time`.
     ///
@@ -159,8 +178,8 @@ impl StatementReader {
     /// returns it. Under wrong clocks, a pinned count can exceed the entry count of an earlier reader.
     ///
     /// A time without a pin fails with [`ClientError::PeriodPruned`] if an entry at or after it may be
-    /// missing, and with [`ClientError::SlowLedgerTime`] if it follows a fall of ledger time that the
-    /// client's clock contradicts.
+    /// missing. It fails with [`ClientError::SlowLedgerTime`] or [`ClientError::FastLedgerTime`] if the
+    /// client's clock contradicts the ledger about it.
     pub async fn count_entries_before(&self, time: Timestamp) -> Result<u64, ClientError> {
         let currency = self.account().currency;
         let bounds = TimeBounds::read(&self.history.client, currency, None, Some(time)).await?;

@@ -123,8 +123,8 @@ async fn consecutive_camts_are_complete_if_only_the_clock_of_the_client_is_wrong
 async fn period_is_complete_while_the_clocks_of_the_nodes_and_the_client_are_slow() {
     let mock = MockCluster::start().await;
     let client = mock.create_client(1);
-    mock.set_certified_clock_lead(HOUR);
-    let bound = Some(read_wall_clock().saturating_add(HOUR - MINUTE));
+    mock.set_certified_clock_lead(4 * MINUTE);
+    let bound = Some(read_wall_clock().saturating_add(3 * MINUTE));
     add_entry(&client, 1).await;
     assert_eq!(read_period(&client, None, bound).await.unwrap(), 0..0);
     mock.set_certified_clock_lead(Duration::ZERO);
@@ -159,7 +159,7 @@ async fn consecutive_periods_partition_an_account_under_random_clocks() {
         let mut from = None;
         let mut entry_count = 0;
         for id in 1..=20 {
-            let lead_s = [0, 0, 15, 25, 3600, 86_400][rng.random_range(0..6)];
+            let lead_s = [0, 0, 15, 25, 240, 86_400][rng.random_range(0..6)];
             mock.set_certified_clock_lead(Duration::from_secs(lead_s));
             // The date follows the nodes' clocks, so that the transfer is in their id window.
             let created_at = client.get_accounts().await.unwrap().receipt.time();
@@ -170,7 +170,7 @@ async fn consecutive_periods_partition_an_account_under_random_clocks() {
             let status = client.send_transfer(transfer).await.unwrap().value.status;
             entry_count += u64::from(status == TransferStatus::Settled);
             let to = created_at.saturating_sub(Duration::from_secs(rng.random_range(0..20)));
-            let (indexes, to) = if rng.random() && Some(to) >= from {
+            let (indexes, to) = if rng.random() && Some(to) >= from && lead_s < 300 {
                 (read_period(&client, from, Some(to)).await.unwrap(), to)
             } else {
                 export_camt(&client, from).await.unwrap()
@@ -201,12 +201,12 @@ async fn consecutive_periods_partition_an_account_under_random_clocks() {
 async fn bounds_that_were_pinned_apart_in_reverse_order_are_refused() {
     let mock = MockCluster::start().await;
     let client = mock.create_client(1);
-    let [from, to] = [1, 2].map(|count| Some(read_wall_clock().saturating_add(HOUR * count)));
-    mock.set_certified_clock_lead(3 * HOUR);
+    let [from, to] = [1, 2].map(|count| Some(read_wall_clock().saturating_add(2 * MINUTE * count)));
+    mock.set_certified_clock_lead(HOUR);
     assert_eq!(read_period(&client, None, to).await.unwrap(), 0..0);
     mock.set_certified_clock_lead(Duration::ZERO);
     add_entry(&client, 1).await;
-    mock.set_certified_clock_lead(HOUR + MINUTE);
+    mock.set_certified_clock_lead(3 * MINUTE);
     assert_eq!(read_period(&client, None, from).await.unwrap(), 0..1);
     let result = read_period(&client, from, to).await;
     let expected = SelectionError::ReversedPins {
@@ -223,15 +223,35 @@ async fn bounds_that_were_pinned_apart_in_reverse_order_are_refused() {
 async fn future_bound_gets_no_pin() {
     let mock = MockCluster::start().await;
     let client = mock.create_client(1);
-    let to = Some(read_wall_clock().saturating_add(HOUR));
+    let to = Some(read_wall_clock().saturating_add(2 * MINUTE));
     let period = client
         .open_period(Currency::EUR, &select_period(None, to))
         .await;
     assert_eq!(period.unwrap().end_time(), None);
     assert_eq!(read_period(&client, to, None).await.unwrap(), 0..0);
     add_entry(&client, 1).await;
-    mock.set_certified_clock_lead(2 * HOUR);
+    mock.set_certified_clock_lead(3 * MINUTE);
     assert_eq!(read_period(&client, None, to).await.unwrap(), 0..1);
+}
+
+#[tokio::test]
+async fn bound_that_has_passed_only_by_fast_clocks_gets_no_pin() {
+    let mock = MockCluster::start().await;
+    let client = mock.create_client(1);
+    let bound = Some(read_wall_clock().saturating_add(HOUR));
+    mock.set_certified_clock_lead(2 * HOUR);
+    for (from, to) in [(bound, None), (None, bound)] {
+        let result = read_period(&client, from, to).await;
+        assert!(
+            matches!(result, Err(ClientError::FastLedgerTime { .. })),
+            "{result:?}"
+        );
+    }
+    mock.set_certified_clock_lead(Duration::ZERO);
+    let period = client
+        .open_period(Currency::EUR, &select_period(None, bound))
+        .await;
+    assert_eq!(period.unwrap().end_time(), None);
 }
 
 #[tokio::test]
@@ -279,7 +299,7 @@ async fn bank_at_its_pin_limit_gets_only_statements_that_need_no_new_pin() {
         mock.execute_requests((start..start + (1 << 10)).map(sign_pin).collect());
     }
 
-    let new_bound = Some(pinned_end.saturating_sub(MINUTE));
+    let new_bound = Some(Timestamp(1 << 20));
     let error = read_period(&client, new_bound, None).await.unwrap_err();
     assert_eq!(error.reason(), "pin_limit");
     let result = export_camt(&client, Some(pinned_end)).await;
