@@ -1,4 +1,4 @@
-//! Each test shows an open bug of the README's known issues, and fails once that bug is fixed.
+//! Each test shows an open bug of docs/known-issues.md, and fails once that bug is fixed.
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
