@@ -1,31 +1,27 @@
 //! What a bank does with one arrival: send it until it has a receipt, and follow it up.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use dimora_client::{ClientError, read_wall_clock};
+use dimora_client::read_wall_clock;
 use dimora_types::{
     Amount, BankId, Decision, MAX_REQUEST_TRANSFER_COUNT, Operation, Outcome, Query, Receipt,
-    Resolution, SignedRequest, Transfer, TransferId, TransferKey, TransferStatus,
+    Resolution, SignedRequest, Transfer, TransferId, TransferKey, TransferResult, TransferStatus,
 };
-use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::arrivals::Arrival;
+use super::exit_on_error;
 use super::recorder::{Calls, Recorder};
 use super::requests::{PreparedArrival, RequestBuilder};
+use super::submitter::Submitter;
 use crate::history::{Exchange, Purpose, ReadCall, TransferCall};
-use crate::scenario::{Action, BankFaultMode, Expect, Interval, Occurrence, Scenario};
+use crate::scenario::{Action, BankFaultMode, Interval, Occurrence, Scenario};
 
 const ACCEPT_PROBABILITY: f64 = 0.9;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// A bank that retries keeps at most this many requests in its client. The rest of a backlog waits
-/// in order, and counts that time as latency. Without the limit, each would poll a full client.
-const MAX_IN_FLIGHT_COUNT: usize = 32_768;
 
 struct BankFault {
     payers: Interval,
@@ -33,20 +29,13 @@ struct BankFault {
     window: Range<Duration>,
 }
 
-struct Bank {
-    in_flight: Semaphore,
-    /// What the bank sent last, if it replays.
-    last_transfers: Mutex<Vec<Transfer>>,
-}
-
-/// The banks of one generator.
+/// The banks of one generator. Every request in flight holds a reference to it.
 pub struct BankSet {
     pub builder: RequestBuilder,
-    expect: Expect,
+    submitter: Arc<Submitter>,
     faults: Vec<BankFault>,
-    /// By rank minus 1.
-    banks: Vec<Bank>,
-    recorder: Arc<Recorder>,
+    /// What each bank that replays has sent last.
+    last_transfers: Mutex<BTreeMap<BankId, Vec<Transfer>>>,
 }
 
 impl BankSet {
@@ -62,21 +51,12 @@ impl BankSet {
             })
         };
         let occurrences = scenario.list_occurrences().into_iter();
-        let banks = builder.clients.iter().map(|_| Bank {
-            in_flight: Semaphore::new(MAX_IN_FLIGHT_COUNT),
-            last_transfers: Mutex::default(),
-        });
         Arc::new(Self {
-            banks: banks.collect(),
+            submitter: Submitter::new(scenario, builder.clients.clone(), recorder),
             builder,
-            expect: scenario.expect.clone(),
             faults: occurrences.filter_map(convert_fault).collect(),
-            recorder,
+            last_transfers: Mutex::default(),
         })
-    }
-
-    fn get_bank(&self, bank: BankId) -> &Bank {
-        &self.banks[bank.0 as usize - 1]
     }
 
     fn find_fault(&self, arrival: &Arrival, mode: BankFaultMode) -> Option<&BankFault> {
@@ -87,116 +67,128 @@ impl BankSet {
         })
     }
 
-    /// Each arrival is a task. Rare steps are boxed, so that they do not enlarge every task.
-    pub async fn serve_arrival(&self, prepared: PreparedArrival) -> Result<()> {
-        let PreparedArrival { arrival, request } = prepared;
-        let mut scheduled_time = arrival.time;
+    /// Must be called inside a runtime. Returns at once, and the requests end later.
+    pub fn serve_arrival(self: &Arc<Self>, prepared: PreparedArrival) -> Result<()> {
+        let Some(fault) = self.find_fault(&prepared.arrival, BankFaultMode::Offline) else {
+            let scheduled_time = prepared.arrival.time;
+            return self.send_arrival(prepared, scheduled_time);
+        };
         // An offline bank's backlog is scheduled for the moment of its return.
-        if let Some(fault) = self.find_fault(&arrival, BankFaultMode::Offline) {
-            scheduled_time = fault.window.end;
-            tokio::time::sleep(self.recorder.clock.get_remaining(scheduled_time)).await;
-        }
+        let return_time = fault.window.end;
+        let bank_set = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(bank_set.submitter.recorder.clock.get_remaining(return_time)).await;
+            exit_on_error(bank_set.send_arrival(prepared, return_time));
+        });
+        Ok(())
+    }
+
+    fn send_arrival(
+        self: &Arc<Self>,
+        prepared: PreparedArrival,
+        scheduled_time: Duration,
+    ) -> Result<()> {
+        let PreparedArrival { arrival, request } = prepared;
+        let bank = arrival.bank;
         let scheduled_us = scheduled_time.as_micros() as u64;
         let Some(request) = request else {
-            return self.read_account(arrival.bank, scheduled_us).await;
+            return self.read_account(bank, scheduled_us);
         };
-        let extras = self.sign_extra_requests(&arrival, &request)?;
-        if extras.is_empty() {
-            return self.send_payment(&arrival, request, scheduled_us).await;
+        let has_fault = |mode| self.find_fault(&arrival, mode).is_some();
+        let sends_conflicts = has_fault(BankFaultMode::ConflictingIds);
+        let bank_set = self.clone();
+        let follow_up = move |request: &SignedRequest, receipt: &Receipt| {
+            exit_on_error(bank_set.resolve_pending_transfers(bank, request, receipt));
+            if sends_conflicts {
+                exit_on_error(bank_set.send_conflicts(bank, request, scheduled_us));
+            }
+        };
+        let calls = self.list_calls(bank, &request, Purpose::Payment);
+        (self.submitter).submit_request(bank, request.clone(), calls, scheduled_us, follow_up);
+        if has_fault(BankFaultMode::Replay) {
+            self.send_replay(bank, &request, scheduled_us)?;
         }
-        let send_extra = async |(request, purpose)| {
-            self.submit_transfers(arrival.bank, request, purpose, scheduled_us)
-                .await;
-            Ok(())
-        };
-        Box::pin(try_join(
-            self.send_payment(&arrival, request, scheduled_us),
-            try_join_all(extras.into_iter().map(send_extra)),
-        ))
-        .await?;
+        if has_fault(BankFaultMode::BadSignatures) {
+            let builder = &self.builder;
+            let transfers = builder.build_transfers(&arrival, !arrival.seed, read_wall_clock())?;
+            let valid = builder.sign_transfers(bank, transfers)?;
+            let invalid = builder.corrupt_signature(bank, &valid)?;
+            let calls = self.list_calls(bank, &invalid, Purpose::BadSignature);
+            self.submit_request(bank, invalid, calls, scheduled_us);
+        }
         Ok(())
     }
 
-    async fn send_payment(
-        &self,
-        arrival: &Arrival,
+    fn list_calls(&self, payer: BankId, request: &SignedRequest, purpose: Purpose) -> Calls {
+        let transfers = self.builder.decode_transfers(request);
+        Calls::Transfers(
+            transfers
+                .map(|it| TransferCall::new(payer, &it, purpose))
+                .collect(),
+        )
+    }
+
+    /// Submits a request that needs no follow-up.
+    fn submit_request(
+        self: &Arc<Self>,
+        bank: BankId,
         request: Arc<SignedRequest>,
+        calls: Calls,
+        scheduled_us: u64,
+    ) {
+        let bank_set = self.clone();
+        let release = move |_: &SignedRequest, _: &Receipt| drop(bank_set);
+        (self.submitter).submit_request(bank, request, calls, scheduled_us, release);
+    }
+
+    fn send_transfers(
+        self: &Arc<Self>,
+        payer: BankId,
+        transfers: Vec<Transfer>,
+        purpose: Purpose,
         scheduled_us: u64,
     ) -> Result<()> {
-        let payer = arrival.bank;
-        let receipt = self
-            .submit_transfers(payer, request.clone(), Purpose::Payment, scheduled_us)
-            .await;
-        let Some(Outcome::Transfers(results)) = receipt.as_ref().map(Receipt::outcome) else {
-            return Ok(());
-        };
-        if results
-            .iter()
-            .any(|it| it.status == TransferStatus::Pending)
-        {
-            let resolutions: Vec<_> = (self.builder.decode_transfers(&request).zip(results))
-                .filter(|(_, result)| result.status == TransferStatus::Pending)
-                .map(|(transfer, _)| self.resolve_transfer(payer, transfer))
-                .collect();
-            Box::pin(try_join_all(resolutions)).await?;
-        }
-        if (self.find_fault(arrival, BankFaultMode::ConflictingIds)).is_some() {
-            let alter = |transfer: Transfer| Transfer {
-                amount: Amount(transfer.amount.0 + 1),
-                is_linked: false,
-                ..transfer
-            };
-            let conflicts = self.builder.decode_transfers(&request).map(alter).collect();
-            let request = self.builder.sign_transfers(payer, conflicts)?;
-            self.submit_transfers(payer, request, Purpose::Conflict, scheduled_us)
-                .await;
-        }
+        let request = self.builder.sign_transfers(payer, transfers)?;
+        let calls = self.list_calls(payer, &request, purpose);
+        self.submit_request(payer, request, calls, scheduled_us);
         Ok(())
     }
 
-    /// Returns what a faulty bank sends beside the payment `request`.
-    fn sign_extra_requests(
-        &self,
-        arrival: &Arrival,
+    /// Sends the ids of `request` with other amounts.
+    fn send_conflicts(
+        self: &Arc<Self>,
+        payer: BankId,
         request: &SignedRequest,
-    ) -> Result<Vec<(Arc<SignedRequest>, Purpose)>> {
-        let builder = &self.builder;
-        let mut extras = Vec::new();
-        if self.find_fault(arrival, BankFaultMode::Replay).is_some() {
-            let transfers: Vec<_> = builder.decode_transfers(request).collect();
-            if !transfers[0].is_linked {
-                let replayed = self.regroup_transfers(arrival.bank, &transfers);
-                extras.push((
-                    builder.sign_transfers(arrival.bank, replayed)?,
-                    Purpose::Replay,
-                ));
-            }
-        }
-        if (self.find_fault(arrival, BankFaultMode::BadSignatures)).is_some() {
-            let transfers = builder.build_transfers(arrival, !arrival.seed, read_wall_clock())?;
-            let valid = builder.sign_transfers(arrival.bank, transfers)?;
-            let invalid = builder.corrupt_signature(arrival.bank, &valid)?;
-            extras.push((invalid, Purpose::BadSignature));
-        }
-        Ok(extras)
+        scheduled_us: u64,
+    ) -> Result<()> {
+        let alter = |transfer: Transfer| Transfer {
+            amount: Amount(transfer.amount.0 + 1),
+            is_linked: false,
+            ..transfer
+        };
+        let conflicts = self.builder.decode_transfers(request).map(alter).collect();
+        self.send_transfers(payer, conflicts, Purpose::Conflict, scheduled_us)
     }
 
-    /// Returns `transfers` and those of the bank's previous request, in reverse order.
-    fn regroup_transfers(&self, bank: BankId, transfers: &[Transfer]) -> Vec<Transfer> {
-        let previous = std::mem::replace(
-            &mut *self.get_bank(bank).last_transfers.lock(),
-            transfers.to_vec(),
-        );
-        previous
-            .iter()
-            .chain(transfers)
-            .rev()
-            .take(MAX_REQUEST_TRANSFER_COUNT)
-            .cloned()
-            .collect()
+    /// Sends the transfers of `request` and of the bank's previous one again, in reverse order.
+    /// It leaves out a chain.
+    fn send_replay(
+        self: &Arc<Self>,
+        payer: BankId,
+        request: &SignedRequest,
+        scheduled_us: u64,
+    ) -> Result<()> {
+        let transfers: Vec<_> = self.builder.decode_transfers(request).collect();
+        if transfers[0].is_linked {
+            return Ok(());
+        }
+        let previous = self.last_transfers.lock().insert(payer, transfers.clone());
+        let replayed = previous.into_iter().flatten().chain(transfers).rev();
+        let replayed = replayed.take(MAX_REQUEST_TRANSFER_COUNT).collect();
+        self.send_transfers(payer, replayed, Purpose::Replay, scheduled_us)
     }
 
-    async fn read_account(&self, bank: BankId, scheduled_us: u64) -> Result<()> {
+    fn read_account(self: &Arc<Self>, bank: BankId, scheduled_us: u64) -> Result<()> {
         let nonce = TransferId::generate();
         let request = self.builder.get_client(bank).sign(&Operation::Query {
             nonce: nonce.0,
@@ -208,30 +200,34 @@ impl BankSet {
             nonce,
             result: None,
         };
-        self.submit_request(bank, request, Calls::Read(call), scheduled_us)
-            .await;
+        self.submit_request(bank, request, Calls::Read(call), scheduled_us);
         Ok(())
     }
 
-    fn submit_transfers(
-        &self,
+    fn resolve_pending_transfers(
+        self: &Arc<Self>,
         payer: BankId,
-        request: Arc<SignedRequest>,
-        purpose: Purpose,
-        scheduled_us: u64,
-    ) -> impl Future<Output = Option<Receipt>> {
-        let calls = (self.builder.decode_transfers(&request))
-            .map(|transfer| TransferCall::new(payer, &transfer, purpose))
-            .collect();
-        self.submit_request(payer, request, Calls::Transfers(calls), scheduled_us)
+        request: &SignedRequest,
+        receipt: &Receipt,
+    ) -> Result<()> {
+        let Outcome::Transfers(results) = receipt.outcome() else {
+            return Ok(());
+        };
+        let is_pending = |result: &TransferResult| result.status == TransferStatus::Pending;
+        if !results.iter().any(is_pending) {
+            return Ok(());
+        }
+        (self.builder.decode_transfers(request).zip(results))
+            .filter(|(_, result)| is_pending(result))
+            .try_for_each(|(transfer, _)| self.resolve_transfer(payer, &transfer))
     }
 
-    async fn resolve_transfer(&self, payer: BankId, transfer: Transfer) -> Result<()> {
+    fn resolve_transfer(self: &Arc<Self>, payer: BankId, transfer: &Transfer) -> Result<()> {
         let (decision, purpose) = match rand::random_bool(ACCEPT_PROBABILITY) {
             true => (Decision::Accept, Purpose::Accept),
             false => (Decision::Reject, Purpose::Reject),
         };
-        let scheduled_us = self.recorder.clock.get_elapsed_us();
+        let scheduled_us = self.submitter.recorder.clock.get_elapsed_us();
         let key = TransferKey {
             payer: self.builder.offset.convert_to_id(payer),
             id: transfer.id,
@@ -245,58 +241,14 @@ impl BankSet {
         let request = client.sign(&Operation::Resolve(vec![resolution]))?;
         let call = TransferCall {
             is_linked: false,
-            ..TransferCall::new(payer, &transfer, purpose)
+            ..TransferCall::new(payer, transfer, purpose)
         };
-        let calls = Calls::Transfers(vec![call]);
-        self.submit_request(transfer.payee, request, calls, scheduled_us)
-            .await;
+        self.submit_request(
+            transfer.payee,
+            request,
+            Calls::Transfers(vec![call]),
+            scheduled_us,
+        );
         Ok(())
-    }
-
-    /// Sends `request` again after every error that leaves its outcome unknown.
-    async fn submit_request(
-        &self,
-        bank: BankId,
-        request: Arc<SignedRequest>,
-        calls: Calls,
-        scheduled_us: u64,
-    ) -> Option<Receipt> {
-        let purpose = match &calls {
-            Calls::Transfers(calls) => Some(calls[0].purpose),
-            Calls::Read(_) => None,
-        };
-        let may_be_invalid = purpose == Some(Purpose::BadSignature);
-        let retries_overloaded = self.builder.settings.retry_overloaded && purpose.is_some();
-        let is_measured = purpose.is_some_and(Purpose::is_regular) && !self.expect.is_ignored(bank);
-        let mut record = self.recorder.open_request(calls, scheduled_us);
-        let _permit = if retries_overloaded {
-            self.get_bank(bank).in_flight.acquire().await.ok()
-        } else {
-            None
-        };
-        loop {
-            let started_us = self.recorder.clock.get_elapsed_us();
-            let result = self.builder.get_client(bank).submit(request.clone()).await;
-            if is_measured {
-                self.recorder.record_attempt(started_us);
-            }
-            let error = match result {
-                Ok(receipt) => return Some(record.receipt.insert(receipt).clone()),
-                Err(error) => error,
-            };
-            if matches!(error, ClientError::NoQuorum { .. }) {
-                self.recorder.record_no_quorum();
-            }
-            // A request that is resent stays unanswered until it has a receipt.
-            record.is_refused =
-                may_be_invalid || error.reason() == "overloaded" && !retries_overloaded;
-            if !error.is_retryable() && !may_be_invalid {
-                eprintln!("bank {bank}: {error}");
-            }
-            if !error.is_retryable() || record.is_refused {
-                return None;
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
     }
 }

@@ -52,9 +52,9 @@ async fn record_overloaded_payment(retry_overloaded: bool) -> Response {
     let arrival = Arrivals::new(&scenario, &shards[0]).next().unwrap();
     let prepared = builder.prepare_arrival(arrival, read_wall_clock()).unwrap();
     let banks = BankSet::new(&scenario, builder, recorder.clone());
-    let payment = banks.serve_arrival(prepared);
-    let _ = tokio::time::timeout(Duration::from_millis(250), payment).await;
-    recorder.take_history().transfers[0].exchange.response
+    banks.serve_arrival(prepared).unwrap();
+    tokio::time::sleep(Duration::from_millis(250)).await;
+    recorder.take_final_history().transfers[0].exchange.response
 }
 
 #[tokio::test]

@@ -143,7 +143,7 @@ pub fn run_generator() -> Result<()> {
     drop(event_loop);
     write_message(
         &mut stdout(),
-        &GeneratorReport::Stopped(recorder.take_history()),
+        &GeneratorReport::Stopped(recorder.take_final_history()),
     )?;
     // The runner reads this process's resource usage, and then ends it.
     let _ = read_message::<GeneratorCommand>(&mut stdin());

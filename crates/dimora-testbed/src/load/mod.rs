@@ -16,9 +16,18 @@ mod recorder;
 mod requests;
 mod schedule;
 mod shards;
+mod submitter;
 #[cfg(test)]
 mod tests;
 
 pub use generator::run_generator;
 pub use pool::{BankPlacement, GeneratorPool};
 pub use presign::{check_presign_age, check_presign_memory};
+
+/// Ends the generator on an error in a thread, task or callback that has no caller to return it to.
+fn exit_on_error(result: anyhow::Result<()>) {
+    if let Err(error) = result {
+        eprintln!("error: cannot build a request: {error:#}");
+        std::process::exit(2);
+    }
+}

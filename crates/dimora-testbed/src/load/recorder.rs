@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dimora_types::{Outcome, Receipt};
 use parking_lot::Mutex;
+use slab::Slab;
 
 use crate::clock::RunClock;
 use crate::history::{AccountSnapshot, Exchange, History, ReadCall, Response, TransferCall};
@@ -11,6 +12,7 @@ use crate::history::{AccountSnapshot, Exchange, History, ReadCall, Response, Tra
 pub struct Recorder {
     pub clock: RunClock,
     history: Mutex<History>,
+    open_requests: Mutex<Slab<OpenRequest>>,
 }
 
 pub enum Calls {
@@ -18,13 +20,19 @@ pub enum Calls {
     Read(ReadCall),
 }
 
-/// A request in flight. It enters the history when it is dropped.
-pub struct OpenRequest {
-    recorder: Arc<Recorder>,
+/// Names a request in flight.
+pub struct RequestKey(usize);
+
+pub enum RequestEnd<'a> {
+    Receipt(&'a Receipt),
+    Refused,
+    Unanswered,
+}
+
+struct OpenRequest {
+    /// Replaces the `exchange` of `calls` when the request ends.
     exchange: Exchange,
     calls: Calls,
-    pub receipt: Option<Receipt>,
-    pub is_refused: bool,
 }
 
 impl Recorder {
@@ -32,12 +40,21 @@ impl Recorder {
         Arc::new(Self {
             clock,
             history: Mutex::default(),
+            open_requests: Mutex::default(),
         })
     }
 
     /// Returns what has ended since the last call.
     pub fn take_history(&self) -> History {
         std::mem::take(&mut self.history.lock())
+    }
+
+    /// Like [`Self::take_history`], with the open requests as unanswered. None may end afterwards.
+    pub fn take_final_history(&self) -> History {
+        for request in self.open_requests.lock().drain() {
+            self.record_request(request, RequestEnd::Unanswered);
+        }
+        self.take_history()
     }
 
     pub fn record_no_quorum(&self) {
@@ -54,63 +71,58 @@ impl Recorder {
         self.history.lock().attempt_durations_us.push(duration_us);
     }
 
-    /// Replaces the `exchange` of `calls` when the request ends.
-    pub fn open_request(self: &Arc<Self>, calls: Calls, scheduled_us: u64) -> OpenRequest {
-        let sent_us = self.clock.get_elapsed_us();
+    pub fn open_request(&self, calls: Calls, scheduled_us: u64) -> RequestKey {
         let exchange = Exchange {
             scheduled_us,
-            sent_us,
+            sent_us: self.clock.get_elapsed_us(),
             ..Exchange::default()
         };
-        OpenRequest {
-            recorder: self.clone(),
-            exchange,
-            calls,
-            receipt: None,
-            is_refused: false,
-        }
+        RequestKey(
+            self.open_requests
+                .lock()
+                .insert(OpenRequest { exchange, calls }),
+        )
     }
-}
 
-impl Drop for OpenRequest {
-    fn drop(&mut self) {
-        let response = match &self.receipt {
-            Some(receipt) => Response::Receipt {
-                height: receipt.height(),
-                index: receipt.index(),
-            },
-            None if self.is_refused => Response::Refused,
-            None => Response::Unanswered,
+    pub fn close_request(&self, key: RequestKey, end: RequestEnd) {
+        let request = self.open_requests.lock().remove(key.0);
+        self.record_request(request, end);
+    }
+
+    fn record_request(&self, request: OpenRequest, end: RequestEnd) {
+        let mut history = self.history.lock();
+        let mut outcome = None;
+        let response = match end {
+            RequestEnd::Receipt(receipt) => {
+                let header = &receipt.certificate.header;
+                history.blocks.insert((header.height, header.chain_hash));
+                outcome = Some(receipt.outcome());
+                Response::Receipt {
+                    height: receipt.height(),
+                    index: receipt.index(),
+                }
+            }
+            RequestEnd::Refused => Response::Refused,
+            RequestEnd::Unanswered => Response::Unanswered,
         };
-        let ended_us = self.recorder.clock.get_elapsed_us();
         let exchange = Exchange {
-            ended_us,
+            ended_us: self.clock.get_elapsed_us(),
             response,
-            ..self.exchange
+            ..request.exchange
         };
-        let outcome = self.receipt.as_ref().map(Receipt::outcome);
-        let mut history = self.recorder.history.lock();
-        let headers = self
-            .receipt
-            .iter()
-            .map(|receipt| receipt.certificate.header);
-        history
-            .blocks
-            .extend(headers.map(|header| (header.height, header.chain_hash)));
-        match &self.calls {
+        match request.calls {
             Calls::Transfers(calls) => {
                 let results = match outcome {
                     Some(Outcome::Transfers(results)) => &results[..],
                     _ => &[],
                 };
-                history
-                    .transfers
-                    .extend(calls.iter().enumerate().map(|(index, call)| TransferCall {
-                        exchange,
-                        is_first_in_request: index == 0,
-                        result: results.get(index).copied(),
-                        ..*call
-                    }));
+                let complete_call = |(index, call)| TransferCall {
+                    exchange,
+                    is_first_in_request: index == 0,
+                    result: results.get(index).copied(),
+                    ..call
+                };
+                (history.transfers).extend(calls.into_iter().enumerate().map(complete_call));
             }
             Calls::Read(call) => {
                 let result = match outcome {
@@ -120,7 +132,7 @@ impl Drop for OpenRequest {
                 history.reads.push(ReadCall {
                     exchange,
                     result,
-                    ..*call
+                    ..call
                 });
             }
         }

@@ -9,9 +9,11 @@ use anyhow::Result;
 use dimora_client::read_wall_clock;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::task::coop::consume_budget;
 
 use super::arrivals::Arrivals;
 use super::bank::BankSet;
+use super::exit_on_error;
 use super::requests::PreparedArrival;
 use crate::clock::RunClock;
 use crate::network::sleep_until;
@@ -83,14 +85,8 @@ fn sign_arrivals(
 async fn send_arrivals(arrivals: Vec<PreparedArrival>, clock: RunClock, bank_set: &Arc<BankSet>) {
     for prepared in arrivals {
         sleep_until(Instant::now() + clock.get_remaining(prepared.arrival.time)).await;
-        let bank_set = bank_set.clone();
-        tokio::spawn(async move { exit_on_error(bank_set.serve_arrival(prepared).await) });
-    }
-}
-
-fn exit_on_error(result: Result<()>) {
-    if let Err(error) = result {
-        eprintln!("error: cannot build a request: {error:#}");
-        std::process::exit(2);
+        exit_on_error(bank_set.serve_arrival(prepared));
+        // A burst or a backlog has no sleep, and must not keep the connections from being served.
+        consume_budget().await;
     }
 }
