@@ -42,6 +42,7 @@ mod forks;
 mod founding;
 mod handshake;
 mod history;
+mod ledger_queries;
 mod missing_entries;
 mod node_queries;
 mod operations;

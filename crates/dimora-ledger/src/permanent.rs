@@ -1,6 +1,6 @@
 //! The permanent log, and what each bank has used of it.
 //!
-//! Invariant: a record that is appended is never dropped, so both of its uses have a quota. Markers
+//! Invariant: a record that is appended is never dropped, so each use by a bank has a quota. Markers
 //! and their guards share a limit that the operators set. Pins have a limit per bank and day.
 
 use std::io;
@@ -111,6 +111,16 @@ impl PermanentState {
             usage.pin_count = 0;
         }
         usage.pin_count += 1;
+        self.log.append_permanent_record(key, record)
+    }
+
+    /// A close needs no quota, since only ledger time causes one.
+    pub fn append_close_record(
+        &mut self,
+        key: &TransferKey,
+        record: &TransferRecord,
+    ) -> RecordLocation<'_> {
+        self.digest = None;
         self.log.append_permanent_record(key, record)
     }
 

@@ -1,13 +1,16 @@
 //! The state that rule version 4 adds. It is empty under earlier rules, and no part of their hash.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Hasher, RetentionRule, RuleVersion, Timestamp};
+use dimora_types::{BankId, Hasher, RetentionRule, RuleVersion, Timestamp};
 
+use crate::calendar::Calendar;
 use crate::details_keys::DetailsKeys;
+use crate::hashed::Hashed;
 use crate::id_log::IdLog;
 use crate::ledger::Ledger;
 use crate::limits::MAX_PENDING_TIMEOUT;
 use crate::permanent::{MarkerUsage, PermanentState};
+use crate::registry::{CommandBlocks, DebitSuspensions};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Version4State {
@@ -17,9 +20,13 @@ pub(crate) struct Version4State {
     pub details_keys: DetailsKeys,
     /// `None` until a command replaces the rule of the cluster file.
     pub retention_rule: Option<RetentionRule>,
+    pub calendar: Hashed<Calendar>,
+    pub command_blocks: Hashed<CommandBlocks>,
+    pub debit_suspensions: Hashed<DebitSuspensions>,
 }
 
 impl Version4State {
+    /// Adds the fields that [`crate::state_hash::StateParts`] does not name.
     pub fn add_to_hash(&mut self, hasher: &mut Hasher) {
         hasher
             .add(&self.unguarded_until)
@@ -43,6 +50,13 @@ impl Ledger {
             .saturating_add(MAX_PENDING_TIMEOUT);
         let retain_until = self.id_log.find_last_retention();
         self.version_4.unguarded_until = retain_until.map(|time| time.min(limit));
+    }
+
+    /// Returns true if the bank is suspended, wholly or for debits only.
+    #[inline]
+    pub(crate) fn are_debits_suspended(&self, bank: BankId) -> bool {
+        (self.directory().get_bank(bank)).is_some_and(|bank| bank.is_suspended)
+            || self.version_4.debit_suspensions.contains(&bank)
     }
 
     /// Returns true while the id window can hold a transfer from earlier rules, which has no guard.

@@ -149,11 +149,13 @@ impl Node {
         let bank_runtime = threads.spawn_runtime("banks", 2 * config.wake_interval, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));
         let verifier = Verifier::spawn(&mut threads, &context, &config)?;
+        let executor = spawn_executor(&mut threads, &context, store.executor, ledger_marker)?;
         let banks = BankService::new(
             &context,
             &config,
             verifier.queue().clone(),
             store.reader.clone(),
+            executor.create_inspector(),
             hooks.response_filter,
         );
         let inbound = InboundLinks::new(&context, &outbound);
@@ -165,7 +167,7 @@ impl Node {
             outbound: outbound.clone(),
             verifier,
             committer: spawn_committer(&mut threads, &context, store.writer, outbound.clone())?,
-            executor: spawn_executor(&mut threads, &context, store.executor, ledger_marker)?,
+            executor,
             block_server: BlockServer::spawn(
                 &accept_runtime,
                 &context,

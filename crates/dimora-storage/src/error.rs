@@ -42,6 +42,8 @@ pub enum StorageError {
     NonConsecutiveBlock { height: Height, last_height: Height },
     #[error("block {0} is not in the log")]
     MissingBlock(Height),
+    #[error("the permanent log lacks a record of a day's close")]
+    MissingClose,
     #[error(
         "the id log is damaged, and rebuilding it needs block {0}, which is pruned: restore a \
          snapshot, or start again to fetch every block from a peer that does not prune"

@@ -4,11 +4,14 @@
 //! that or the checkpoint is damaged, the executor executes the log again. At a damaged block it
 //! waits until the scrub has repaired it. While it waits for block 1, it keeps trying the checkpoint.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use dimora_ledger::Ledger;
-use dimora_types::{Block, Height, Outcome, SignedProposal};
+use dimora_ledger::{ExtractBuilder, Ledger};
+use dimora_types::{
+    BankId, Block, Height, Outcome, SignedProposal, TransferId, TransferKey, TransferRecord,
+};
 
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
@@ -57,6 +60,38 @@ impl Executor {
     /// The state after the last executed block.
     pub fn ledger(&self) -> &Ledger {
         &self.state.ledger
+    }
+
+    /// Returns the record under `id` of each of the banks `payers` that has one in the id window.
+    pub fn find_records(
+        &mut self,
+        id: TransferId,
+        payers: Range<u32>,
+    ) -> Result<Vec<(BankId, TransferRecord)>> {
+        let end = payers.end.min(self.ledger().directory().next_bank_id().0);
+        let mut records = Vec::new();
+        for payer in (payers.start.max(1)..end).map(BankId) {
+            let record = (self.state.ids.window).get_record(&TransferKey { payer, id }, None)?;
+            let record = record.filter(|record| self.ledger().is_current_outcome(record));
+            records.extend(record.map(|record| (payer, record)));
+        }
+        Ok(records)
+    }
+
+    /// Adds records of the permanent log to `builder` until it is complete or `should_stop` holds.
+    pub fn fill_extract(
+        &mut self,
+        builder: &mut ExtractBuilder,
+        should_stop: impl Fn() -> bool,
+    ) -> Result<()> {
+        while let Some(key) = builder.find_missing_key() {
+            let record = self.state.ids.permanent.get_record(&key, None)?;
+            builder.add_record(&record.ok_or(StorageError::MissingClose)?);
+            if should_stop() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Replaces [`crate::StoreOptions::is_cancelled`]. The next start resumes as after a crash.

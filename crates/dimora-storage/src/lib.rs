@@ -7,6 +7,7 @@
 
 mod backup;
 mod commit;
+mod copy;
 mod directory;
 mod disk;
 mod error;
@@ -39,6 +40,7 @@ pub use backup::{
     BackupOptions, BackupReport, BackupScope, Completeness, RestoreOptions, RestoreReport,
     create_backup, record_backup_time, restore_backup,
 };
+pub use copy::{CopyScope, LedgerCopy};
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use dimora_types::{
-    AccountEntry, BankId, Block, BlockCertificate, BlockHeader, ClusterFile, Currency, Evidence,
-    Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, RuleVersion, SignedProposal, Timestamp, View,
+    AccountEntry, BankId, Block, BlockCertificate, BlockHeader, ClusterFile, Currency, Digest,
+    Direction, Evidence, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, RuleVersion, SignedCommand,
+    SignedProposal, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -291,6 +292,14 @@ impl Reader {
         }
     }
 
+    /// Returns the copy of the command with `digest` in block `height` that has the most signatures.
+    pub fn read_command(&self, height: Height, digest: &Digest) -> Result<Option<SignedCommand>> {
+        let block = self.read_block(height)?;
+        let commands = block.iter().flat_map(Block::list_commands);
+        let copies = commands.filter(|command| command.compute_digest() == *digest);
+        Ok(copies.max_by_key(|command| command.signatures.len()))
+    }
+
     /// Like [`Self::read_block`], without reading the block's batches.
     pub fn read_proposal(&self, height: Height) -> Result<Option<Arc<SignedProposal>>> {
         match self.log.find_block(height) {
@@ -360,6 +369,17 @@ impl Reader {
         range: &HistoryRange,
         should_stop: impl Fn(usize) -> bool,
     ) -> Result<HistoryPage> {
+        self.read_selected_history(range, None, should_stop)
+    }
+
+    /// Like [`Self::read_history_prefix`]. With a `direction` it omits the other entries, and reads no
+    /// request for them.
+    pub fn read_selected_history(
+        &self,
+        range: &HistoryRange,
+        direction: Option<Direction>,
+        should_stop: impl Fn(usize) -> bool,
+    ) -> Result<HistoryPage> {
         let entry_count = u64::from(range.entry_count).min(MAX_PAGE_ENTRY_COUNT as u64);
         let Some(start) = range.first_sequence.checked_sub(1) else {
             return Ok(HistoryPage::NotReady);
@@ -377,6 +397,7 @@ impl Reader {
                 .collect()
         };
         let (mut resolver, mut entries) = (EntryResolver::new(&self.log), Vec::new());
+        let mut next_index = start;
         for lookup in lookups {
             let result = lookup.read_value();
             let has_read_error = result.as_ref().is_err_and(StorageError::is_unreadable);
@@ -387,9 +408,14 @@ impl Reader {
             let Some(chunk) = chunk.and_then(|chunk| decode_chunk(&chunk).ok()) else {
                 return Ok(HistoryPage::Unavailable);
             };
-            let first_index = start + entries.len() as u64;
-            let selected = (chunk.entries.iter()).skip((first_index % CHUNK_ENTRY_COUNT) as usize);
-            for (index, stored) in (first_index..end).zip(selected) {
+            let selected = (chunk.entries.iter()).skip((next_index % CHUNK_ENTRY_COUNT) as usize);
+            for (index, stored) in (next_index..end).zip(selected) {
+                next_index = index + 1;
+                if (direction.zip(stored.get_direction()))
+                    .is_some_and(|(expected, actual)| expected != actual)
+                {
+                    continue;
+                }
                 if resolver.needs_log_read(stored) && should_stop(entries.len()) {
                     return Ok(HistoryPage::Entries(entries));
                 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::admin::SignedCommand;
 use crate::batch::SignedBatch;
 use crate::committee::{Committee, MAX_NODE_COUNT};
 use crate::encoding::decode_list;
@@ -16,7 +17,7 @@ use crate::proposal::SignedProposal;
 use crate::request::SignedRequest;
 use crate::rule_version::RuleVersion;
 use crate::signed::{Signable, Signed, has_distinct_signers};
-use crate::{BankId, Operation, TransferKey};
+use crate::{BankId, Operation, Submitter, TransferKey};
 
 /// A committed master proposal with the batches that its cut adds, in execution order.
 #[derive(Clone, Debug)]
@@ -92,6 +93,16 @@ impl Block {
             std::hint::black_box(ends.flatten().fold(0, |bits, byte| bits | byte));
             batch.requests()
         })
+    }
+
+    /// Returns the commands that operators have submitted, whether or not they execute.
+    pub fn list_commands(&self) -> impl Iterator<Item = SignedCommand> {
+        (self.requests())
+            .filter(|request| matches!(request.submitter(), Submitter::Operator(_)))
+            .filter_map(|request| match request.decode_operation() {
+                Operation::Admin(command) => Some(command),
+                _ => None,
+            })
     }
 
     pub fn request_count(&self) -> usize {

@@ -17,6 +17,7 @@ use crate::evidence::{Attestation, Evidence};
 use crate::founding::{Founding, FoundingState};
 use crate::hash::Digest;
 use crate::ids::{BankId, Height, Timestamp, View};
+use crate::ledger_query::{LedgerAnswer, LedgerQuery};
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
 use crate::signed::Signed;
@@ -55,7 +56,7 @@ pub enum ClientMessage {
 pub enum NodeQuery {
     /// Open to any key.
     Status,
-    /// Open only to a connection that is authenticated with the bank's current key.
+    /// Open only to a connection that is authenticated with the current key of the bank or an operator.
     History(HistoryRange),
     /// Open to any key: the first [`MAX_PAGE_EVIDENCE_COUNT`] stored items from `first_view` on.
     Evidence { first_view: View },
@@ -96,6 +97,8 @@ pub enum NodeQuery {
     Found(Founding),
     /// Open to any key: the time of the first block after `view`.
     TakeoverTime { view: View },
+    /// Open only to an operator's current key.
+    Ledger(LedgerQuery),
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -160,6 +163,7 @@ pub enum Answer {
     ),
     FoundingState(FoundingState),
     TakeoverTime(Timestamp),
+    Ledger(LedgerAnswer),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

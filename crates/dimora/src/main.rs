@@ -10,6 +10,7 @@ mod files;
 mod founding;
 mod gateway;
 mod keygen;
+mod ledger;
 mod local;
 mod node;
 mod options;
@@ -85,6 +86,9 @@ enum Command {
     /// Register, fund and re-key banks, under the signatures of m of the k operators
     #[command(subcommand, after_help = admin::EXAMPLE)]
     Admin(admin::Command),
+    /// Read all banks' positions and transfers, and the administration log, as an operator
+    #[command(subcommand, after_help = ledger::EXAMPLE)]
+    Ledger(ledger::Command),
     Keygen(keygen::Command),
     /// Assemble and inspect a cluster file, and found its ledger
     #[command(subcommand, after_help = cluster::INIT_EXAMPLE)]
@@ -113,6 +117,7 @@ impl Command {
             Self::Backup(command) => command.run(output).await,
             Self::Receipt(command) => command.run(output).await,
             Self::Admin(command) => command.run(output).await,
+            Self::Ledger(command) => command.run(output).await,
             Self::Keygen(command) => command.run(output),
             Self::Cluster(command) => command.run(output).await,
             Self::Founding(command) => command.run(output).await,

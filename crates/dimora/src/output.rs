@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write as _};
 
 pub use dimora_gateway::time::format_time;
-use dimora_types::{BankId, ClusterFile, NodeId};
+use dimora_types::{BankId, ClusterFile, Directory, NodeId};
 use serde::Serialize;
 
 /// The reader of standard output has gone, as after `| head`.
@@ -47,11 +47,12 @@ pub fn print_diagnostic(text: impl Display) {
 
 /// Returns the bank's name in the cluster file, or else `#` and its id.
 pub fn format_bank(cluster: &ClusterFile, bank: BankId) -> String {
-    let name = cluster
-        .directory()
-        .get_bank(bank)
-        .map(|bank| bank.name.to_string());
-    name.unwrap_or_else(|| format!("#{bank}"))
+    get_bank_name(cluster.directory(), bank)
+}
+
+/// A rejected transfer can name a bank that does not exist.
+pub fn get_bank_name(directory: &Directory, bank: BankId) -> String {
+    (directory.get_bank(bank)).map_or_else(|| format!("#{bank}"), |bank| bank.name.to_string())
 }
 
 /// Returns the indexes, separated by commas.

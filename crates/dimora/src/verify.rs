@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::read_text_file;
+use crate::ledger::{PositionsReport, format_positions};
 use crate::options::ClusterOptions;
 use crate::output::{Output, format_time};
 use crate::receipt::describe_receipt;
@@ -42,6 +43,16 @@ pub enum Command {
         after_help = "Example:\n  dimora verify evidence evidence.json --cluster demo/cluster.toml"
     )]
     Evidence(EvidenceOptions),
+    /// Check that f+1 nodes certified a file of positions, and print them
+    #[command(
+        after_help = "Example:\n  dimora verify positions close.json --cluster demo/cluster.toml"
+    )]
+    Positions {
+        /// A file from `ledger positions --json`
+        file: PathBuf,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
     Ledger(crate::verify_ledger::Command),
 }
 
@@ -66,6 +77,7 @@ impl Command {
         match self {
             Self::Receipt(options) => verify_receipt(&options, output).await,
             Self::Evidence(options) => verify_evidence(&options, output).await,
+            Self::Positions { file, cluster } => verify_positions(&file, &cluster, output).await,
             Self::Ledger(command) => command.run(output),
         }
     }
@@ -172,6 +184,26 @@ async fn confirm_evidence(file: &EvidenceFile, cluster: &ClusterFile) -> anyhow:
         "it needs a revoked node key, and is not what the nodes hold for view {view}"
     );
     Ok(())
+}
+
+async fn verify_positions(path: &Path, cluster: &ClusterOptions, output: Output) -> CommandResult {
+    let cluster = cluster.load()?;
+    let kind = FileKind {
+        name: "file of positions",
+        fields: ["positions", "proof"],
+    };
+    let verify = async |file: &PositionsReport| file.verify(&cluster);
+    let ((), file) = verify_file(path, kind, output, verify).await?;
+    let report = json!({
+        "is_valid": true,
+        "height": file.height,
+        "day": file.day,
+        "is_closed": file.is_closed,
+        "totals": file.totals,
+    });
+    let text = format!("Valid positions.\n{}", format_positions(&file));
+    output.print(&report, text)?;
+    Ok(ExitStatus::Success)
 }
 
 async fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResult {

@@ -78,7 +78,15 @@ pub fn report_failure(
     error: VerifyError,
     output: Output,
 ) -> CommandResult {
-    let status = match &error {
+    if output.is_json {
+        let report = json!({ "is_valid": false, "error": error.to_string() });
+        output.print(&report, "")?;
+    }
+    Err(build_failure(action, path, &error))
+}
+
+pub fn build_failure(action: &str, path: &Path, error: &VerifyError) -> anyhow::Error {
+    let status = match error {
         VerifyError::NoLog
         | VerifyError::Storage(
             StorageError::UnknownVersion { .. }
@@ -94,22 +102,16 @@ pub fn report_failure(
         }
         _ => ExitStatus::Rejected,
     };
-    if output.is_json {
-        output.print(
-            &json!({ "is_valid": false, "error": error.to_string() }),
-            "",
-        )?;
-    }
     let hint = match error {
         VerifyError::Chain { .. } | VerifyError::Certificate(_) => {
             "; if a node's key has been replaced, run `dimora cluster update`"
         }
         _ => "",
     };
-    Err(status.into_error(format!(
+    status.into_error(format!(
         "cannot {action} the ledger in {}: {error}{hint}",
         path.display()
-    )))
+    ))
 }
 
 pub fn describe_completeness(completeness: Completeness) -> &'static str {

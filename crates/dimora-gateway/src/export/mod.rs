@@ -6,6 +6,7 @@ mod statement_export;
 mod status_report;
 mod xml;
 
+pub use csv::{append_row, escape_formula};
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
 pub use statement_export::{StatementError, StatementExport};
 pub use status_report::{ReportBuilder, ReportFormat, is_status_report};

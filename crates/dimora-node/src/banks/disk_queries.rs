@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use dimora_storage::{HistoryPage, Reader, StorageError};
 use dimora_types::{
-    AccountEntry, BankId, Currency, Digest, Height, HistoryRange, Refusal, Timestamp,
+    AccountEntry, BankId, Currency, Digest, Direction, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT,
+    Refusal, Timestamp,
 };
 use tokio::sync::Semaphore;
 
@@ -65,28 +66,40 @@ impl DiskReader {
             })
     }
 
+    /// With a `direction` it omits the other entries.
     pub async fn read_history(
         &self,
         member: &Member,
         range: HistoryRange,
+        direction: Option<Direction>,
     ) -> Result<Vec<AccountEntry>, Refusal> {
+        if range.entry_count as usize > MAX_PAGE_ENTRY_COUNT {
+            return Err(Refusal::Malformed(format!(
+                "entry_count is {}, and the limit is {MAX_PAGE_ENTRY_COUNT}",
+                range.entry_count
+            )));
+        }
         let deadline = tokio::time::Instant::now() + HISTORY_QUERY_TIMEOUT;
-        let mut entries = Vec::new();
-        while let offset = entries.len() as u32
-            && offset < range.entry_count
-        {
+        let (mut entries, mut offset) = (Vec::new(), 0);
+        while offset < range.entry_count {
             let remainder = HistoryRange {
                 first_sequence: range.first_sequence.saturating_add(offset.into()),
                 entry_count: range.entry_count - offset,
                 ..range
             };
-            let read = self.read(member, move |reader| read_slice(reader, &remainder));
+            let read = self.read(member, move |reader| {
+                read_slice(reader, &remainder, direction)
+            });
             // The smallest query is always answered, so that every reader advances.
             let mut slice_entries = match offset {
                 0 => read.await?,
                 _ => (tokio::time::timeout_at(deadline, read).await)
                     .map_err(|_| Refusal::Overloaded)??,
             };
+            let Some(last) = slice_entries.last() else {
+                break;
+            };
+            offset = (last.sequence + 1 - range.first_sequence) as u32;
             entries.append(&mut slice_entries);
         }
         Ok(entries)
@@ -94,22 +107,28 @@ impl DiskReader {
 }
 
 /// Returns the first entries of `range`.
-fn read_slice(reader: &Reader, range: &HistoryRange) -> DiskResult<Vec<AccountEntry>> {
+fn read_slice(
+    reader: &Reader,
+    range: &HistoryRange,
+    direction: Option<Direction>,
+) -> DiskResult<Vec<AccountEntry>> {
     let started_at = Instant::now();
     let should_stop = |entry_count| {
         entry_count >= MIN_SLICE_ENTRY_COUNT && started_at.elapsed() >= TARGET_SLICE_TIME
     };
-    Ok(match reader.read_history_prefix(range, should_stop)? {
-        HistoryPage::Entries(entries) => Ok(entries),
-        HistoryPage::NotReady => Err(Refusal::NotReady),
-        // Any other loss heals, so the bank may ask again.
-        HistoryPage::Unavailable => {
-            match reader.is_page_pruned(range.bank, range.currency, range.first_sequence)? {
-                true => Err(Refusal::Pruned),
-                false => Err(Refusal::NotReady),
+    Ok(
+        match reader.read_selected_history(range, direction, should_stop)? {
+            HistoryPage::Entries(entries) => Ok(entries),
+            HistoryPage::NotReady => Err(Refusal::NotReady),
+            // Any other loss heals, so the bank may ask again.
+            HistoryPage::Unavailable => {
+                match reader.is_page_pruned(range.bank, range.currency, range.first_sequence)? {
+                    true => Err(Refusal::Pruned),
+                    false => Err(Refusal::NotReady),
+                }
             }
-        }
-    })
+        },
+    )
 }
 
 /// Returns the height of the entry's block or, if that is pruned or lost for good, of one that follows it,
@@ -129,7 +148,7 @@ pub fn read_entry_time(
     // After a fall of ledger time, a block's own time can be before its corrected one.
     let bound_time =
         |height, time: Timestamp| (height, time.max(reader.correct_time(height, time)));
-    let result = read_slice(reader, &range)?.map(|it| bound_time(it[0].height, it[0].time));
+    let result = read_slice(reader, &range, None)?.map(|it| bound_time(it[0].height, it[0].time));
     if result != Err(Refusal::Pruned) {
         return Ok(result);
     }

@@ -7,6 +7,7 @@ mod admission;
 mod buffers;
 mod disk_queries;
 mod key_change;
+mod ledger_queries;
 mod member;
 mod outbox;
 mod pending;
@@ -42,7 +43,7 @@ use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::hooks::ResponseFilter;
 use crate::monitor::limit::Limit;
-use crate::pipeline::VerificationQueue;
+use crate::pipeline::{Inspector, VerificationQueue};
 use crate::socket_budget::SocketBudget;
 
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -80,6 +81,7 @@ impl BankService {
         config: &NodeConfig,
         verifier: Arc<VerificationQueue>,
         reader: Reader,
+        inspector: Inspector,
         response_filter: ResponseFilter,
     ) -> Arc<Self> {
         let limits = &context.metrics.limits;
@@ -94,7 +96,12 @@ impl BankService {
                 RecentReceipts::new(limits.create("recent_outcomes", MAX_RECENT_OUTCOME_COUNT))
                     .into(),
             ),
-            queries: Arc::new(QueryService::new(context, config.key.clone(), reader)),
+            queries: Arc::new(QueryService::new(
+                context,
+                config.key.clone(),
+                reader,
+                inspector,
+            )),
             response_filter,
             members: Mutex::default(),
             anonymous_member: Arc::new(Member::new_anonymous(limits, &member_limits)),

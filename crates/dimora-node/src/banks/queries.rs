@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::Input;
 use dimora_storage::Reader;
 use dimora_types::{
-    Answer, EntryExtras, Evidence, Height, MAX_PAGE_ENTRY_COUNT, MAX_PAGE_EVIDENCE_COUNT,
+    Answer, BankId, EntryExtras, Evidence, Height, LedgerAnswer, MAX_PAGE_EVIDENCE_COUNT,
     NodeMessage, NodeQuery, PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View,
     measure_encoded_len,
 };
@@ -16,10 +16,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::buffers::BufferAccount;
 use super::disk_queries::{DiskReader, DiskResult, read_entry_time, read_first_operations};
+use super::ledger_queries::LedgerQueries;
 use super::member::Member;
 use super::outbox::Outbox;
 use super::quota::Quota;
 use crate::context::Context;
+use crate::pipeline::Inspector;
 use crate::takeover::find_takeover;
 
 /// A client of an earlier wire version cannot decode the extras that another bank's transfer adds.
@@ -39,6 +41,7 @@ pub struct QueryService {
     context: Arc<Context>,
     node_key: SecretKey,
     disk: DiskReader,
+    inspector: Inspector,
     member_queries: Quota,
     anonymous_queries: Quota,
 }
@@ -52,17 +55,24 @@ pub struct QuerySession {
     outbox: Outbox,
     buffers: BufferAccount,
     queue_slots: Arc<Semaphore>,
+    ledger_queries: Arc<LedgerQueries>,
     close_signal: CancellationToken,
 }
 
 impl QueryService {
-    pub fn new(context: &Arc<Context>, node_key: SecretKey, reader: Reader) -> Self {
+    pub fn new(
+        context: &Arc<Context>,
+        node_key: SecretKey,
+        reader: Reader,
+        inspector: Inspector,
+    ) -> Self {
         let create_quota =
             |name| Quota::new(context.metrics.limits.create(name, MAX_DISK_QUERY_COUNT));
         Self {
             context: context.clone(),
             node_key,
             disk: DiskReader::new(reader),
+            inspector,
             member_queries: create_quota("disk_queries"),
             anonymous_queries: create_quota("anonymous_disk_queries"),
         }
@@ -129,7 +139,9 @@ impl QuerySession {
         outbox: Outbox,
         buffers: BufferAccount,
     ) -> Self {
+        let ledger_queries = LedgerQueries::new(service.inspector.clone(), service.disk.clone());
         Self {
+            ledger_queries: Arc::new(ledger_queries),
             service,
             key,
             version,
@@ -150,12 +162,14 @@ impl QuerySession {
     ) -> Result<Option<Answer>, Refusal> {
         let (service, context) = (self.service.clone(), &self.service.context);
         let owner = context.directory.read().identify(&self.key);
-        let authorize = |required_owner| {
+        // An operator reads what any bank may.
+        let authorize = |bank: Option<BankId>| {
             (context.check_directory_is_current(client_sequence)).map_err(|_| Refusal::NotReady)?;
             match context.directory.read().identify(&self.key) {
                 None => Err(Refusal::UnknownKey),
-                Some(owner) if owner != required_owner => Err(Refusal::NotAuthorized),
-                Some(_) => Ok(()),
+                Some(Submitter::Operator(_)) => Ok(()),
+                Some(Submitter::Bank(owner)) if Some(owner) == bank => Ok(()),
+                Some(_) => Err(Refusal::NotAuthorized),
             }
         };
         let quota = match owner {
@@ -206,16 +220,10 @@ impl QuerySession {
                 })
             }
             NodeQuery::History(range) => {
-                authorize(Submitter::Bank(range.bank))?;
-                if range.entry_count as usize > MAX_PAGE_ENTRY_COUNT {
-                    return Err(Refusal::Malformed(format!(
-                        "entry_count is {}, and the limit is {MAX_PAGE_ENTRY_COUNT}",
-                        range.entry_count
-                    )));
-                }
+                authorize(Some(range.bank))?;
                 let reads_extras = self.version >= ENTRY_EXTRAS_VERSION;
                 self.spawn_query(id, quota, async move {
-                    let mut entries = service.disk.read_history(&member, range).await?;
+                    let mut entries = service.disk.read_history(&member, range, None).await?;
                     if !reads_extras {
                         (entries.iter_mut()).for_each(|entry| entry.extras = EntryExtras::NONE);
                     }
@@ -230,7 +238,7 @@ impl QuerySession {
                 currency,
                 sequence,
             } => {
-                authorize(Submitter::Bank(bank))?;
+                authorize(Some(bank))?;
                 let read = move |reader: &Reader| read_entry_time(reader, bank, currency, sequence);
                 self.spawn_query(id, quota, async move {
                     let (height, time) = service.disk.read(&member, read).await?;
@@ -243,7 +251,7 @@ impl QuerySession {
                 height,
                 request_digest,
             } => {
-                authorize(Submitter::Bank(bank))?;
+                authorize(Some(bank))?;
                 context.check_agreement(height)?;
                 let read = move |reader: &Reader| {
                     read_first_operations(reader, bank, height, request_digest)
@@ -254,6 +262,19 @@ impl QuerySession {
                         .read(&member, read)
                         .await
                         .map(Answer::FirstOperations)
+                })
+            }
+            NodeQuery::Ledger(query) => {
+                authorize(None)?;
+                let queries = self.ledger_queries.clone();
+                self.spawn_query(id, quota, async move {
+                    let answer = queries.answer_query(&member, query).await?;
+                    // The operator checks the other answers against a certificate or an ordered read.
+                    if let LedgerAnswer::Debits(entries) = &answer {
+                        let height = entries.last().map_or(0, |entry| entry.height);
+                        service.context.check_agreement(height)?;
+                    }
+                    Ok(Answer::Ledger(answer))
                 })
             }
             NodeQuery::Reply { height } => self.spawn_query(id, quota, async move {

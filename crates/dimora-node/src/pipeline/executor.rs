@@ -6,7 +6,7 @@ use std::time::Instant;
 use dimora_storage::{Executor, StorageError};
 use dimora_types::Block;
 
-use super::CoreEvent;
+use super::{CoreEvent, Inspector};
 use crate::context::Context;
 use crate::error::NodeError;
 use crate::ledger_marker::LedgerMarker;
@@ -16,12 +16,22 @@ use crate::monitor::metrics::Metrics;
 
 /// The core stops acking and delivering while execution is behind, which bounds the queue.
 /// Dropping this handle writes a checkpoint and ends the thread.
-pub struct BlockQueue(mpsc::Sender<(Arc<Block>, Instant)>);
+pub struct BlockQueue(Arc<mpsc::Sender<Job>>);
+
+pub(super) enum Job {
+    /// A block, and the time at which it was queued.
+    Execute(Arc<Block>, Instant),
+    Inspect(Box<dyn FnOnce(&mut Executor) + Send>),
+}
 
 impl BlockQueue {
     pub fn push(&self, block: Arc<Block>) {
         // The thread has ended only if the node is stopping.
-        let _ = self.0.send((block, Instant::now()));
+        let _ = self.0.send(Job::Execute(block, Instant::now()));
+    }
+
+    pub fn create_inspector(&self) -> Inspector {
+        Inspector::new(&self.0)
     }
 }
 
@@ -31,7 +41,7 @@ pub fn spawn_executor(
     mut executor: Executor,
     mut ledger_marker: Option<LedgerMarker>,
 ) -> Result<BlockQueue, NodeError> {
-    let (sender, blocks) = mpsc::channel::<(Arc<Block>, Instant)>();
+    let (sender, jobs) = mpsc::channel();
     let context = context.clone();
     let stop_signal = threads.stop_signal().clone();
     let signal = stop_signal.clone();
@@ -41,13 +51,21 @@ pub fn spawn_executor(
         context.command_inbox.record_ledger(&executor, Vec::new());
         report_markers(metrics, &executor);
         let mut next = None;
-        while let Some((block, queued_at)) = next.take().or_else(|| blocks.recv().ok()) {
+        while let Some(job) = next.take().or_else(|| jobs.recv().ok()) {
+            let (block, queued_at) = match job {
+                Job::Execute(block, queued_at) => (block, queued_at),
+                Job::Inspect(read) => {
+                    read(&mut executor);
+                    continue;
+                }
+            };
             if let Some(marker) = ledger_marker.take() {
                 marker.write_file();
             }
-            next = blocks.try_recv().ok();
-            next.iter()
-                .for_each(|(block, _)| executor.announce_block(block));
+            next = jobs.try_recv().ok();
+            if let Some(Job::Execute(next_block, _)) = &next {
+                executor.announce_block(next_block);
+            }
             let start = Instant::now();
             metrics
                 .execution_delay_ms
@@ -87,7 +105,7 @@ pub fn spawn_executor(
         Err(NodeError::Storage(StorageError::Cancelled)) => Ok(()),
         result => result,
     })?;
-    Ok(BlockQueue(sender))
+    Ok(BlockQueue(Arc::new(sender)))
 }
 
 fn report_markers(metrics: &Metrics, executor: &Executor) {

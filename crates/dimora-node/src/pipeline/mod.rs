@@ -3,6 +3,7 @@
 mod committer;
 mod driver;
 mod executor;
+mod inspector;
 mod verification_queue;
 mod verifier;
 
@@ -14,6 +15,7 @@ use dimora_storage::ExecutedBlock;
 pub use committer::spawn_committer;
 pub use driver::Driver;
 pub use executor::spawn_executor;
+pub use inspector::Inspector;
 pub use verification_queue::VerificationQueue;
 pub use verifier::Verifier;
 

@@ -1,7 +1,7 @@
 //! Passes executed commands from the executor's thread to the update service.
 
 use dimora_storage::Executor;
-use dimora_types::{Block, Height, Operation, SignedCommand, Submitter};
+use dimora_types::{Block, Height, SignedCommand};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -89,12 +89,7 @@ impl CommandInbox {
 
 /// Returns the block's commands that change the members, executed or not.
 pub(super) fn list_commands(block: &Block) -> Vec<SignedCommand> {
-    let requests = block.requests();
-    requests
-        .filter(|request| matches!(request.submitter(), Submitter::Operator(_)))
-        .filter_map(|request| match request.decode_operation() {
-            Operation::Admin(command) if command.action.changes_directory() => Some(command),
-            _ => None,
-        })
+    (block.list_commands())
+        .filter(|command| command.action.changes_directory())
         .collect()
 }

@@ -186,18 +186,17 @@ impl Cluster {
     }
 
     pub fn create_client(&self, bank: u32) -> Client {
+        self.create_client_with_key(get_bank_key(bank))
+    }
+
+    pub fn create_client_with_key(&self, key: SecretKey) -> Client {
         let config = ClientConfig {
             connector: self.addresses.clone(),
             timeout: TEST_TIMEOUT,
             unavailable_timeout: None,
             ..ClientConfig::default()
         };
-        Client::new(
-            ClusterContext::new(self.spec.file.clone()),
-            get_bank_key(bank),
-            config,
-        )
-        .unwrap()
+        Client::new(ClusterContext::new(self.spec.file.clone()), key, config).unwrap()
     }
 
     pub async fn dial(

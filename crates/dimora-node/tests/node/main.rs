@@ -11,6 +11,7 @@ mod fixture;
 mod founding;
 mod key_changes;
 mod late_replies;
+mod ledger_queries;
 mod lost_updates;
 mod maintenance;
 mod monitoring;

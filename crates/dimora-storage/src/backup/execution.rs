@@ -15,7 +15,7 @@ use crate::executor::Executor;
 use crate::headers::HeaderStore;
 use crate::verify::VerifyError;
 
-pub(super) struct CheckedExecution<'a> {
+pub(crate) struct CheckedExecution<'a> {
     executor: &'a mut Executor,
     committee: &'a Committee,
     headers: &'a HeaderStore,

@@ -12,6 +12,7 @@ mod source;
 mod state_files;
 
 pub use create::{BackupReport, create_backup, record_backup_time};
+pub(crate) use execution::CheckedExecution;
 pub use manifest::Completeness;
 pub(crate) use manifest::{Manifest, check_completeness, is_original_backup};
 pub use options::{BackupOptions, BackupScope};

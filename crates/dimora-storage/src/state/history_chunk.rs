@@ -70,6 +70,14 @@ pub(crate) enum ChunkEntry {
 }
 
 impl ChunkEntry {
+    pub fn get_direction(&self) -> Option<Direction> {
+        match self {
+            Self::Missing => None,
+            Self::Whole(entry) => Some(entry.direction),
+            Self::Pointer(content, _) => Some(content.direction),
+        }
+    }
+
     pub fn get_height(&self) -> Option<Height> {
         match self {
             Self::Missing => None,

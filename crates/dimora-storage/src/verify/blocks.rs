@@ -50,6 +50,15 @@ impl<'a> BlockGroups<'a> {
         })
     }
 
+    /// Continues at block `height`, if that is ahead.
+    pub fn skip_to(&mut self, height: Height) -> Result<()> {
+        if height > self.next_height {
+            self.parent = Some(self.log.find_block(height - 1)?.record.proposal);
+            self.next_height = height;
+        }
+        Ok(())
+    }
+
     /// The proposal before the next group.
     pub fn parent(&self) -> Option<&Arc<SignedProposal>> {
         self.parent.as_ref()

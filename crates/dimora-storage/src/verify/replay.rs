@@ -14,10 +14,12 @@ use crate::executor::Executor;
 use crate::layout::CHECKPOINT_NAME;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
-use crate::state::{Checkpoint, StateSource, StoredState};
+use crate::state::{Checkpoint, StateSource, StoredHistory, StoredState, import_history};
 
 pub(crate) struct Replay {
     pub executor: Executor,
+    /// Holds the derived files.
+    pub directory: DataDirectory,
     unique_ids: UniqueIdChecker,
     /// Last, so that it is removed after the others have stopped writing.
     _scratch_directory: Option<tempfile::TempDir>,
@@ -54,6 +56,17 @@ impl Replay {
         cluster: &ClusterFile,
         options: &VerifyOptions,
     ) -> Result<Self, VerifyError> {
+        Self::start_with_history(log, base, None, cluster, options)
+    }
+
+    /// Also takes the entries of `history` that the running hashes of `base` cover.
+    pub fn start_with_history(
+        log: &Arc<LogReader>,
+        base: Option<&StoredState>,
+        history: Option<&StoredHistory>,
+        cluster: &ClusterFile,
+        options: &VerifyOptions,
+    ) -> Result<Self, VerifyError> {
         let mut temporary_directory = None;
         let disk = match &options.scratch_disk {
             Some(disk) => disk.clone(),
@@ -76,8 +89,12 @@ impl Replay {
         if let Some(base) = base {
             install_checkpoint(base, log, &directory)?;
         }
-        let source = StateSource::open(directory, cluster, &options)?;
+        let source = StateSource::open(directory.clone(), cluster, &options)?;
+        if let (Some(base), Some(_)) = (base, history) {
+            import_history(history, &base.ledger, log, &source.shared)?;
+        }
         Ok(Self {
+            directory,
             executor: Executor::open(log.clone(), source)?,
             unique_ids: UniqueIdChecker::new(scratch.with_prefix("ids-"), cluster, &options)?,
             _scratch_directory: temporary_directory,

@@ -1,15 +1,17 @@
-//! The actions of `dimora admin create`, and their description for the operators who sign them.
+//! The actions of `dimora admin create`.
 
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_client::is_registered_alias;
+use dimora_gateway::import::normalize_reference;
 use dimora_types::{
     AdminAction, Amount, Bank, BankId, Directory, Height, Label, Money, MoneyError, NodeId,
-    OperatorSet, PublicKey, Revocation, View,
+    OperatorSet, PublicKey, Reference, Revocation, View,
 };
 
+use super::cut_off::CutOffOptions;
 use crate::cluster::read_public_key;
 use crate::retention::RetentionOptions;
 
@@ -40,7 +42,13 @@ pub enum ActionOptions {
     },
     /// Stop a bank from paying and from being paid
     #[command(after_help = format_example!("suspend-bank --bank bank-1"))]
-    SuspendBank(BankOptions),
+    SuspendBank {
+        #[command(flatten)]
+        bank: BankOptions,
+        /// Let it still be paid, so that an overdrawn bank can be repaid
+        #[arg(long)]
+        debits_only: bool,
+    },
     /// End a bank's suspension
     #[command(after_help = format_example!("resume-bank --bank bank-1"))]
     ResumeBank(BankOptions),
@@ -55,13 +63,16 @@ pub enum ActionOptions {
     },
     /// Credit an account with money that has entered the system
     #[command(after_help = format_example!("fund --bank bank-1 --amount \"500.00 EUR\""))]
-    Fund(AccountOptions),
+    Fund(FundingOptions),
     /// Debit an account with money that leaves the system
     #[command(after_help = format_example!("withdraw --bank bank-1 --amount \"500.00 EUR\""))]
-    Withdraw(AccountOptions),
+    Withdraw(FundingOptions),
     /// Set how far an account may fall below zero
     #[command(after_help = format_example!("set-credit-limit --bank bank-1 --amount \"0 EUR\""))]
     SetCreditLimit(AccountOptions),
+    /// Set the local time at which each business day closes
+    #[command(after_help = format_example!("set-cut-off --time 18:00 --time-zone Europe/Berlin"))]
+    SetCutOff(CutOffOptions),
     /// Replace the operators and the threshold
     #[command(after_help = format_example!("set-operators --threshold 2 --operator a.pub --operator b.pub"))]
     SetOperators {
@@ -138,6 +149,15 @@ pub struct AccountOptions {
     amount: Money,
 }
 
+#[derive(Args)]
+pub struct FundingOptions {
+    #[command(flatten)]
+    account: AccountOptions,
+    /// A text for the bank's statement, such as the reference of the central bank's payment
+    #[arg(long, value_name = "TEXT", value_parser = normalize_reference)]
+    reference: Option<Reference>,
+}
+
 fn parse_public_key(source: &str) -> Result<PublicKey, String> {
     read_public_key(source, Path::new("")).map_err(|error| format!("{error:#}"))
 }
@@ -185,9 +205,13 @@ impl ActionOptions {
                 };
                 AdminAction::RegisterBank(Box::new(bank))
             }
-            Self::SuspendBank(bank) => AdminAction::SuspendBank {
-                bank: bank.find_bank(directory)?,
-            },
+            Self::SuspendBank { bank, debits_only } => {
+                let bank = bank.find_bank(directory)?;
+                match debits_only {
+                    true => AdminAction::SuspendDebits { bank },
+                    false => AdminAction::SuspendBank { bank },
+                }
+            }
             Self::ResumeBank(bank) => AdminAction::ResumeBank {
                 bank: bank.find_bank(directory)?,
             },
@@ -195,14 +219,29 @@ impl ActionOptions {
                 bank: bank.find_bank(directory)?,
                 public_key,
             },
-            Self::Fund(options) => {
-                let (bank, amount) = options.find_operands(directory)?;
-                AdminAction::Fund { bank, amount }
+            Self::Fund(FundingOptions { account, reference }) => {
+                let (bank, amount) = account.find_operands(directory)?;
+                match reference.filter(|reference| !reference.is_empty()) {
+                    Some(reference) => AdminAction::FundWithReference {
+                        bank,
+                        amount,
+                        reference,
+                    },
+                    None => AdminAction::Fund { bank, amount },
+                }
             }
-            Self::Withdraw(options) => {
-                let (bank, amount) = options.find_operands(directory)?;
-                AdminAction::Withdraw { bank, amount }
+            Self::Withdraw(FundingOptions { account, reference }) => {
+                let (bank, amount) = account.find_operands(directory)?;
+                match reference.filter(|reference| !reference.is_empty()) {
+                    Some(reference) => AdminAction::WithdrawWithReference {
+                        bank,
+                        amount,
+                        reference,
+                    },
+                    None => AdminAction::Withdraw { bank, amount },
+                }
             }
+            Self::SetCutOff(options) => AdminAction::SetCutOff(options.build_cut_off()?),
             Self::SetCreditLimit(AccountOptions { bank, amount }) => AdminAction::SetCreditLimit {
                 bank: bank.find_bank(directory)?,
                 limit: amount,
@@ -241,60 +280,5 @@ impl ActionOptions {
             },
             Self::SetMarkerLimit { limit } => AdminAction::SetMarkerLimit { limit },
         })
-    }
-}
-
-/// Returns every signed field of `action` as text.
-pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
-    let format_bank = |id: &BankId| match directory.get_bank(*id) {
-        Some(bank) => format!("{:?} (id {id})", bank.name.as_str()),
-        None => format!("the bank with id {id}, which is not in the cluster file"),
-    };
-    match action {
-        AdminAction::RegisterBank(bank) => {
-            let Bank {
-                id,
-                name,
-                bic,
-                member_id,
-                public_key,
-                is_suspended,
-            } = bank.as_ref();
-            let [bic, member_id] =
-                [bic, member_id].map(|label| label.as_ref().map_or("none", Label::as_str));
-            format!(
-                "register {:?} (id {id}, BIC {bic}, member id {member_id}{}) with key {public_key}",
-                name.as_str(),
-                if *is_suspended { ", suspended" } else { "" },
-            )
-        }
-        AdminAction::SuspendBank { bank } => format!("suspend {}", format_bank(bank)),
-        AdminAction::ResumeBank { bank } => format!("resume {}", format_bank(bank)),
-        AdminAction::SetBankKey { bank, public_key } => {
-            format!("set the key of {} to {public_key}", format_bank(bank))
-        }
-        AdminAction::Fund { bank, amount } => format!("fund {} with {amount}", format_bank(bank)),
-        AdminAction::Withdraw { bank, amount } => {
-            format!("withdraw {amount} from {}", format_bank(bank))
-        }
-        AdminAction::SetCreditLimit { bank, limit } => {
-            format!("set the credit limit of {} to {limit}", format_bank(bank))
-        }
-        AdminAction::SetOperators(OperatorSet { threshold, keys }) => {
-            let keys: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
-            format!("require {threshold} of the operators {}", keys.join(", "))
-        }
-        AdminAction::SetNodeKey { node, public_key } => {
-            format!("set the key of node {node} to {public_key}")
-        }
-        AdminAction::RevokeNodeKey { node, revocation } => format!(
-            "revoke the old key of node {node} after block {} and view {}",
-            revocation.last_height, revocation.last_view
-        ),
-        AdminAction::SetRetention(rule) => format!("set the retention rule: {rule}"),
-        AdminAction::SetNodeAddress { node, address } => {
-            format!("set the address of node {node} to {address}")
-        }
-        AdminAction::SetMarkerLimit { limit } => format!("set the limit on markers to {limit}"),
     }
 }

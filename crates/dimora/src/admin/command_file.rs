@@ -8,7 +8,7 @@ use dimora_types::{ClusterFile, Digest, PublicKey, SignedCommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::action::describe_action;
+use super::describe_action;
 use crate::files::read_text_file;
 use crate::output::Output;
 

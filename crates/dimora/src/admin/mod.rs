@@ -5,6 +5,8 @@
 mod action;
 mod checks;
 mod command_file;
+mod cut_off;
+mod description;
 mod submit;
 
 use std::path::PathBuf;
@@ -16,9 +18,9 @@ use dimora_types::{AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
-pub use self::action::describe_action;
 pub use self::command_file::{check_file_header, format_signers};
 use self::command_file::{encode_command_file, print_command, read_command_file};
+pub use self::description::{describe_action, get_action_name};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, read_key_file};
 use crate::options::{ClientOptions, ClusterOptions};

@@ -13,9 +13,9 @@ use dimora_types::{
 };
 use serde_json::json;
 
-use super::action::describe_action;
 use super::checks::check_command;
 use super::command_file::read_command_file;
+use super::describe_action;
 use super::fetch_next_sequence;
 use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};

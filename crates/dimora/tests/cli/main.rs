@@ -20,6 +20,7 @@ mod import;
 mod import_agents;
 mod import_dates;
 mod interrupted_start;
+mod ledger;
 mod lost_directories;
 mod margin;
 mod moves;

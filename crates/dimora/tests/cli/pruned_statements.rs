@@ -9,7 +9,7 @@ use crate::fixture::{Fixture, wait_until};
 use crate::gateway_fixture::Gateway;
 
 /// The nodes run in this process, because `node.toml` cannot make the segments small.
-fn start_nodes(fixture: &Fixture, retention: Retention) -> [Node; 4] {
+pub fn start_nodes(fixture: &Fixture, retention: Retention) -> [Node; 4] {
     let nodes = [0, 1, 2, 3].map(|node| {
         let path = fixture.get_path(&format!("node-{node}/node.toml"));
         let mut config = NodeConfig::load(&path).unwrap();
@@ -24,7 +24,7 @@ fn start_nodes(fixture: &Fixture, retention: Retention) -> [Node; 4] {
     nodes
 }
 
-fn pay(fixture: &Fixture, payer: u32, payee: u32) {
+pub fn pay(fixture: &Fixture, payer: u32, payee: u32) {
     let send = format!("transfer send --to bank-{payee} --amount 1 --timeout 60s");
     fixture.run_as_bank(payer, &send).expect_code(0);
 }
@@ -35,7 +35,7 @@ fn read_page(fixture: &Fixture, number: u32, selection: &str) -> Value {
 }
 
 /// Returns the time of a new block, which has no entry of bank 2.
-fn advance_time(fixture: &Fixture) -> String {
+pub fn advance_time(fixture: &Fixture) -> String {
     pay(fixture, 3, 1);
     let accounts = fixture.run_as_bank(3, "account balance").expect_json(0);
     let after = accounts[0]["entry_count"].as_u64().unwrap() - 1;

@@ -1,0 +1,109 @@
+//! Opens a data directory or a backup at its last certified block, for reading only.
+//!
+//! The copy is untrusted (T1). Its state counts only if it hashes to that block's certificate, and
+//! its history only if execution has derived it or a running hash covers it.
+
+use std::sync::Arc;
+
+use dimora_types::{BlockCertificate, ClusterFile, Height};
+
+use crate::backup::{CheckedExecution, check_completeness};
+use crate::directory::DataDirectory;
+use crate::disk::Disk;
+use crate::error::{StorageError, tolerate_damage};
+use crate::executor::Executor;
+use crate::headers::HeaderStore;
+use crate::log::LogReader;
+use crate::options::StoreOptions;
+use crate::reader::{Reader, StoreSettings};
+use crate::staging::open_committed;
+use crate::state::{StoredHistory, StoredState};
+use crate::verify::{BlockGroups, Replay, VerifyError, VerifyOptions, find_certificate, open_log};
+
+/// What the caller will read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CopyScope {
+    /// The ledger's state, its records and the blocks.
+    State,
+    /// The accounts' entries too, which takes longer to open.
+    History,
+}
+
+pub struct LedgerCopy {
+    pub certificate: Arc<BlockCertificate>,
+    /// The blocks after the certificate, which are not read.
+    pub uncertified_block_count: u64,
+    pub reader: Reader,
+    replay: Replay,
+}
+
+impl LedgerCopy {
+    /// Calls `report_height` with each block that it executes.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        cluster: &ClusterFile,
+        options: &VerifyOptions,
+        scope: CopyScope,
+        report_height: impl Fn(Height),
+    ) -> Result<Self, VerifyError> {
+        // A running node keeps writing, so the files that refer to the log are read before it.
+        let directory = open_committed(&DataDirectory::new(disk, *cluster.cluster_id(), 0))?;
+        let (_, manifest) = check_completeness(&directory)?;
+        let mut base = tolerate_damage(StoredState::read(&directory, cluster))?.flatten();
+        let history = match scope {
+            CopyScope::State => None,
+            CopyScope::History => tolerate_damage(StoredHistory::read(&directory))?.flatten(),
+        };
+        let log = Arc::new(LogReader::open(directory, options.archive.clone())?);
+        open_log(&log, 0, &manifest)?;
+        let certificate = (find_certificate(&log, cluster)?.0).ok_or(VerifyError::NoCertificate)?;
+        let last_height = certificate.header.height;
+
+        let base_height = base.as_ref().map_or(0, |base| base.ledger.height());
+        if log.get_first_height() == 1 {
+            // No hash covers the entries of rule version 1, so only a replay can supply them.
+            base.take_if(|_| scope == CopyScope::History || base_height > last_height);
+        } else if base_height > last_height {
+            return Err(VerifyError::UncertifiedCheckpoint(base_height));
+        } else if base.is_none() {
+            return Err(StorageError::MissingBlock(1).into());
+        }
+        let mut replay =
+            Replay::start_with_history(&log, base.as_ref(), history.as_ref(), cluster, options)?;
+        let headers = HeaderStore::open(replay.directory.clone())?;
+        let mut groups = BlockGroups::new(&log, cluster, last_height, false)?;
+        groups.skip_to(replay.executor.ledger().height() + 1)?;
+        let mut execution =
+            CheckedExecution::new(&mut replay.executor, cluster.committee(), &headers);
+        while let Some(blocks) = groups.read_group()? {
+            for block in &blocks {
+                execution.execute_block(block, None)?;
+                report_height(block.height());
+            }
+        }
+        if replay.executor.ledger().state_hash() != certificate.header.state_hash {
+            return Err(VerifyError::WrongResult(last_height));
+        }
+        Ok(Self {
+            certificate,
+            uncertified_block_count: log.get_last_height() - last_height,
+            reader: Reader {
+                log,
+                state: replay.executor.shared_state().clone(),
+                headers: Arc::new(headers),
+                last_backup_time: Arc::default(),
+                settings: Arc::new(StoreSettings {
+                    cluster: cluster.clone(),
+                    options: StoreOptions::default(),
+                    archive_disk: None,
+                }),
+            },
+            replay,
+        })
+    }
+
+    /// The state after the certified block.
+    pub fn executor(&mut self) -> &mut Executor {
+        &mut self.replay.executor
+    }
+}

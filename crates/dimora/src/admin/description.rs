@@ -1,0 +1,105 @@
+//! Describes an action for the operators who sign it.
+
+use dimora_types::{AdminAction, Bank, BankId, Directory, Label, OperatorSet, PublicKey};
+
+use super::cut_off::describe_cut_off;
+
+/// Returns the name under which `admin create` makes `action`.
+pub fn get_action_name(action: &AdminAction) -> &'static str {
+    match action {
+        AdminAction::RegisterBank(_) => "register-bank",
+        AdminAction::SuspendBank { .. } => "suspend-bank",
+        AdminAction::SuspendDebits { .. } => "suspend-debits",
+        AdminAction::ResumeBank { .. } => "resume-bank",
+        AdminAction::SetBankKey { .. } => "set-bank-key",
+        AdminAction::Fund { .. } | AdminAction::FundWithReference { .. } => "fund",
+        AdminAction::Withdraw { .. } | AdminAction::WithdrawWithReference { .. } => "withdraw",
+        AdminAction::SetCreditLimit { .. } => "set-credit-limit",
+        AdminAction::SetOperators(_) => "set-operators",
+        AdminAction::SetNodeKey { .. } => "set-node-key",
+        AdminAction::RevokeNodeKey { .. } => "revoke-node-key",
+        AdminAction::SetNodeAddress { .. } => "set-node-address",
+        AdminAction::SetMarkerLimit { .. } => "set-marker-limit",
+        AdminAction::SetRetention(_) => "set-retention",
+        AdminAction::SetCutOff(_) => "set-cut-off",
+    }
+}
+
+/// Returns every signed field of `action` as text.
+pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
+    let format_bank = |id: &BankId| match directory.get_bank(*id) {
+        Some(bank) => format!("{:?} (id {id})", bank.name.as_str()),
+        None => format!("the bank with id {id}, which is not in the cluster file"),
+    };
+    match action {
+        AdminAction::RegisterBank(bank) => {
+            let Bank {
+                id,
+                name,
+                bic,
+                member_id,
+                public_key,
+                is_suspended,
+            } = bank.as_ref();
+            let [bic, member_id] =
+                [bic, member_id].map(|label| label.as_ref().map_or("none", Label::as_str));
+            format!(
+                "register {:?} (id {id}, BIC {bic}, member id {member_id}{}) with key {public_key}",
+                name.as_str(),
+                if *is_suspended { ", suspended" } else { "" },
+            )
+        }
+        AdminAction::SuspendBank { bank } => format!("suspend {}", format_bank(bank)),
+        AdminAction::ResumeBank { bank } => format!("resume {}", format_bank(bank)),
+        AdminAction::SetBankKey { bank, public_key } => {
+            format!("set the key of {} to {public_key}", format_bank(bank))
+        }
+        AdminAction::Fund { bank, amount } => format!("fund {} with {amount}", format_bank(bank)),
+        AdminAction::Withdraw { bank, amount } => {
+            format!("withdraw {amount} from {}", format_bank(bank))
+        }
+        AdminAction::FundWithReference {
+            bank,
+            amount,
+            reference,
+        } => format!(
+            "fund {} with {amount}, reference {:?}",
+            format_bank(bank),
+            reference.to_string()
+        ),
+        AdminAction::WithdrawWithReference {
+            bank,
+            amount,
+            reference,
+        } => format!(
+            "withdraw {amount} from {}, reference {:?}",
+            format_bank(bank),
+            reference.to_string()
+        ),
+        AdminAction::SuspendDebits { bank } => {
+            format!("suspend the debits of {}", format_bank(bank))
+        }
+        AdminAction::SetCutOff(cut_off) => {
+            format!("close each day at {}", describe_cut_off(cut_off))
+        }
+        AdminAction::SetCreditLimit { bank, limit } => {
+            format!("set the credit limit of {} to {limit}", format_bank(bank))
+        }
+        AdminAction::SetOperators(OperatorSet { threshold, keys }) => {
+            let keys: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
+            format!("require {threshold} of the operators {}", keys.join(", "))
+        }
+        AdminAction::SetNodeKey { node, public_key } => {
+            format!("set the key of node {node} to {public_key}")
+        }
+        AdminAction::RevokeNodeKey { node, revocation } => format!(
+            "revoke the old key of node {node} after block {} and view {}",
+            revocation.last_height, revocation.last_view
+        ),
+        AdminAction::SetRetention(rule) => format!("set the retention rule: {rule}"),
+        AdminAction::SetNodeAddress { node, address } => {
+            format!("set the address of node {node} to {address}")
+        }
+        AdminAction::SetMarkerLimit { limit } => format!("set the limit on markers to {limit}"),
+    }
+}
