@@ -1,10 +1,11 @@
 //! What hostile nodes can do to the evidence of a view.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_consensus::{Event, Recipient};
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{CrashKind, Fault, LinkConditions, Simulation, SimulationConfig};
+use dimora_sim::{CrashKind, Fault, LinkConditions, Simulation, SimulationConfig, Violation};
 use dimora_types::ResignationReason::*;
 use dimora_types::{
     Cause, Evidence, ForcedResignation, NodeId, Operation, PeerMessage, Proof, Resignation, Rule,
@@ -205,5 +206,29 @@ fn node_does_not_endorse_complaints_that_the_view_has_outlived() -> TestResult {
     simulation.run_for(from_s(3))?;
     assert_eq!(simulation.get_view(), View(1));
     assert_eq!(list_endorsed_causes(&simulation, witness), []);
+    Ok(())
+}
+
+/// Returns how long the record of view 0 takes to appear, if it does within a minute.
+fn measure_time_to_record(simulation: &mut Simulation) -> Result<Option<Duration>, Violation> {
+    let started_at = simulation.now();
+    let has_record = |it: &Simulation| it.history().evidence().contains_key(&View(0));
+    let is_recorded = simulation.run_until(from_s(60), has_record)?;
+    Ok(is_recorded.then(|| simulation.now() - started_at))
+}
+
+/// Only two of four nodes endorse the handover, so its record awaits 10 s of running time. No bank
+/// sends anything, and the empty batches of I5 alone make the blocks that count that time.
+#[test]
+fn idle_ledger_records_a_handover_with_only_f_plus_1_endorsements() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(3))?;
+    simulation.crash_node(NodeId(3), CrashKind::Kill);
+    let filter = DropInputs(|message| matches!(message, PeerMessage::Evidence(_)));
+    add_behavior(&simulation, NodeId(2), filter);
+    simulation.resign_primary(simulation.get_master_primary());
+    let wait = measure_time_to_record(&mut simulation)?.expect("the view has no record");
+    assert_eq!(list_endorsed_causes(&simulation, NodeId(2)), []);
+    assert!((from_s(10)..from_s(14)).contains(&wait), "{wait:?}");
     Ok(())
 }
