@@ -9,7 +9,7 @@ use dimora_types::{Operation, Outcome};
 use crate::support::{TestResult, build_small_config, from_s};
 
 /// Seeds that have failed. A change to the core shifts what a seed does, so each cause also has a
-/// scripted test in `regressions`.
+/// scripted test under its subject.
 const FAILED_SEEDS: &[u64] = &[
     10, 23, 89, 90, 109, 170, 171, 180, 287, 436, 500, 1162, 1589, 2205, 3221, 5627, 13749, 14844,
     38622, 39817, 56621, 66197, 83953, 99284, 100_530, 103_662, 104_209, 107_764, 116_465, 126_261,

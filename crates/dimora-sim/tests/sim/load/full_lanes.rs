@@ -57,7 +57,7 @@ fn start_coalition(simulation: &mut Simulation, tactic: Tactic) {
 }
 
 /// The disks write 5 MB/s, of which the banks need about half. The executor has no queue.
-fn start_filling_disks() -> Result<Simulation, Violation> {
+pub fn start_filling_disks() -> Result<Simulation, Violation> {
     let mut config = build_config();
     config.disk_time_per_byte = from_s(1) * SCALE / 5_000_000;
     let mut simulation = Simulation::new(config);
@@ -82,19 +82,6 @@ fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestRes
     assert!(transfer_count > 2 * TRANSFERS_PER_REQUEST * record.completions.len() as u64);
     assert!(record.replacements.is_empty());
     Ok(())
-}
-
-/// Banks with at most 4 pending requests resend all of them, and many copies are ordered too.
-#[test]
-#[should_panic(expected = "banks that resend every request wait")]
-fn hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound() {
-    let mut simulation = start_filling_disks().unwrap();
-    simulation.run_for(from_s(20)).unwrap();
-    let wait = simulation.get_longest_wait();
-    assert!(
-        wait <= from_ms(4200),
-        "banks that resend every request wait {wait:?}"
-    );
 }
 
 /// No work queues, so only the greatest limit binds.

@@ -10,9 +10,9 @@ use dimora_types::{BankId, InstanceId, NodeId, PeerMessage, Progress, Rule, View
 
 use crate::support::*;
 
-const P3_TIMEOUT: Duration = from_s(20);
+pub const P3_TIMEOUT: Duration = from_s(20);
 
-fn start_steady_load(node_count: usize) -> Result<Simulation, Violation> {
+pub fn start_steady_load(node_count: usize) -> Result<Simulation, Violation> {
     let config = SimulationConfig::new(1, node_count).with_interval(from_ms(20));
     let mut simulation = Simulation::new(config);
     simulation.check_progress(from_s(5))?;
@@ -21,7 +21,7 @@ fn start_steady_load(node_count: usize) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-fn list_nodes(simulation: &Simulation) -> Vec<NodeId> {
+pub fn list_nodes(simulation: &Simulation) -> Vec<NodeId> {
     simulation.committee().nodes().collect()
 }
 
@@ -48,7 +48,7 @@ fn censor_one_bank(simulation: &mut Simulation) {
     add_behavior(simulation, simulation.get_master_primary(), filter);
 }
 
-fn kill_master_primary(simulation: &mut Simulation) {
+pub fn kill_master_primary(simulation: &mut Simulation) {
     simulation.crash_node(simulation.get_master_primary(), CrashKind::Kill);
 }
 
@@ -321,7 +321,10 @@ fn false_latencies_of_f_nodes_neither_slow_the_cluster_nor_keep_a_primary() -> T
 }
 
 /// Returns a cluster for runs of minutes, whose proposal window holds 5 s as in production.
-fn start_coarse_cluster(node_count: usize, requests_per_s: f64) -> Result<Simulation, Violation> {
+pub fn start_coarse_cluster(
+    node_count: usize,
+    requests_per_s: f64,
+) -> Result<Simulation, Violation> {
     let mut config = SimulationConfig::new(1, node_count).with_interval(from_ms(40));
     config.consensus.proposal_window = 128;
     config.checkpoint_sync_count = 3;
@@ -372,7 +375,7 @@ fn successor_on_very_slow_disks_stays_also_when_they_recover() -> TestResult {
 }
 
 /// Hides the hostile node's master votes, and delays a correct node's messages by `delay_s`.
-fn check_late_voter(delay_s: u64, tactic: Tactic) -> Result<Simulation, Violation> {
+pub fn check_late_voter(delay_s: u64, tactic: Tactic) -> Result<Simulation, Violation> {
     let mut simulation = start_coarse_cluster(4, 30.0)?;
     let nodes = list_nodes(&simulation);
     simulation.start_fault(Fault::Coalition {
@@ -406,13 +409,6 @@ fn hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary() -> T
         );
     }
     Ok(())
-}
-
-/// The late node loses its lease on the keys, so the master has no quorum without the hostile node.
-#[test]
-#[should_panic(expected = "a late voter ends views")]
-fn hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary() {
-    check_late_voter(12, Tactic::HideBackupVotes).unwrap();
 }
 
 /// The distant follower has no fast rule in effect, and the primary does not complain.
@@ -449,7 +445,7 @@ fn slow_primary_is_replaced_in_the_cooldown_beside_a_distant_follower() -> TestR
 
 /// Throttles the master in the cooldown beside a follower that is `delay_ms` away, and requires the
 /// replacement that P3 promises. The primary does not vote in `hidden_instance`.
-fn check_throttling_beside_distant_follower(
+pub fn check_throttling_beside_distant_follower(
     delay_ms: u64,
     hidden_instance: InstanceId,
 ) -> TestResult {
@@ -512,13 +508,6 @@ fn slow_primary_that_delays_the_backups_is_replaced() -> TestResult {
     check_throttling_beside_distant_follower(1100, InstanceId(1))
 }
 
-/// The master is ahead of the backups until it has lost their 16 s.
-#[test]
-#[should_panic(expected = "a slow primary stays")]
-fn slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced() {
-    check_throttling_beside_distant_follower(4000, InstanceId(1)).unwrap();
-}
-
 /// Slows all disks for 15 s, `onset_count` times. The primary's messages take `distance_ms` longer.
 fn list_rules_after_onsets(
     delay_ms: u64,
@@ -555,7 +544,7 @@ fn syncs_that_turn_slow_while_a_backup_is_ahead_end_no_view() -> TestResult {
 
 /// Slows all disks by `delay_ms` five times in the cooldown. The primary receives its messages 150 ms
 /// late, so at each onset a backup can have committed a batch that the primary has yet to propose.
-fn check_onsets_before_a_proposal(delay_ms: u64) -> TestResult {
+pub fn check_onsets_before_a_proposal(delay_ms: u64) -> TestResult {
     let mut simulation = start_steady_load(4)?;
     start_cooldown(&mut simulation)?;
     let nodes = list_nodes(&simulation);
@@ -585,13 +574,6 @@ fn syncs_that_turn_slow_before_a_proposal_end_no_view() -> TestResult {
 #[test]
 fn disks_that_stall_before_a_proposal_end_no_view() -> TestResult {
     check_onsets_before_a_proposal(2800)
-}
-
-/// The proposal leaves after two syncs, which exceed the limit of `request_age`.
-#[test]
-#[should_panic(expected = "onsets of slow syncs end views")]
-fn syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view() {
-    check_onsets_before_a_proposal(4000).unwrap();
 }
 
 #[test]
@@ -633,7 +615,7 @@ fn slow_primary_is_replaced_in_time_between_single_slow_syncs() -> TestResult {
 }
 
 /// In each `period_ms` two syncs in a row take 3 s each. P3 allows 10 s of measurement and 20 s more.
-fn check_slow_primary_between_pairs(period_ms: u64) -> TestResult {
+pub fn check_slow_primary_between_pairs(period_ms: u64) -> TestResult {
     for start_s in [2, 4, 7, 10] {
         let mut simulation = start_steady_load(4)?;
         let start_ms = period_ms + start_s * 1000;
@@ -662,13 +644,6 @@ fn check_slow_primary_between_pairs(period_ms: u64) -> TestResult {
 #[test]
 fn slow_primary_is_replaced_in_time_between_pairs_of_slow_syncs() -> TestResult {
     check_slow_primary_between_pairs(12_000)
-}
-
-/// The memory of a pair covers the second until the next, so the backups follow the master throughout.
-#[test]
-#[should_panic(expected = "the primary stays")]
-fn slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs() {
-    check_slow_primary_between_pairs(7000).unwrap();
 }
 
 #[test]
@@ -729,31 +704,6 @@ fn primary_that_only_announces_its_proposals_on_slow_disks_is_replaced() -> Test
     Ok(())
 }
 
-/// The view ends in time, but each step of the takeover then waits for the distant node.
-#[test]
-#[should_panic(expected = "the first receipt follows the kill")]
-fn receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds() {
-    let mut simulation = start_coarse_cluster(4, 30.0).unwrap();
-    let nodes = list_nodes(&simulation);
-    for _ in 0..12 {
-        simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, 500));
-        simulation.run_for(from_s(1)).unwrap();
-    }
-    simulation.run_for(from_s(10)).unwrap();
-    let killed_at = simulation.now();
-    kill_master_primary(&mut simulation);
-    simulation.run_for(from_s(60)).unwrap();
-    let deadline = killed_at + from_s(5) + P3_TIMEOUT;
-    assert!(simulation.record().replacements[0].at <= deadline);
-    let mut completions = simulation.record().completions.iter();
-    let first = completions.find(|it| it.view > View(0)).unwrap();
-    assert!(
-        first.completed_at <= deadline,
-        "the first receipt follows the kill after {:?}",
-        first.completed_at - killed_at
-    );
-}
-
 /// The restarted voters have no excess latency, and refuse the proposals that the slow syncs have delayed.
 #[test]
 fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {
@@ -783,46 +733,9 @@ fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {
     Ok(())
 }
 
-/// The hostile node has not restarted, so the primary waits for its prepare, which it hides.
-#[test]
-#[should_panic(expected = "correct primaries are replaced beside a hostile node")]
-fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary() {
-    let mut simulation = start_steady_load(4).unwrap();
-    let (nodes, hostile_node, delay) = (list_nodes(&simulation), NodeId(3), from_s(3));
-    for behavior in [BehaviorSpec::FavorBackups, BehaviorSpec::Accuse] {
-        let node = hostile_node;
-        simulation.start_fault(Fault::Hostile { node, behavior });
-    }
-    for _ in 0..3 {
-        if simulation.get_master_primary() == hostile_node {
-            break;
-        }
-        let faults: Vec<_> = (nodes.iter())
-            .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
-            .collect();
-        simulation.run_for(from_ms(8400)).unwrap();
-        let running_nodes = [simulation.get_master_primary(), hostile_node];
-        for &node in nodes.iter().filter(|node| !running_nodes.contains(node)) {
-            simulation.restart_node(node, CrashKind::Kill, from_ms(400));
-        }
-        simulation.run_for(from_ms(300)).unwrap();
-        for fault in faults {
-            simulation.stop_fault(fault);
-        }
-        simulation.run_for(from_s(13)).unwrap();
-    }
-    let replacements: Vec<_> = (simulation.record().replacements.iter())
-        .filter(|it| it.old_primary != hostile_node && it.rule != Some(Rule::Resignation))
-        .collect();
-    assert!(
-        replacements.len() <= 1,
-        "correct primaries are replaced beside a hostile node: {replacements:?}"
-    );
-}
-
 /// All 7 nodes lose power in the cooldown, and the next primary returns `start_delay` after the others.
 /// Returns the rules under which views have ended since.
-fn restart_with_late_successor(start_delay: Duration) -> Result<Vec<Option<Rule>>, Violation> {
+pub fn restart_with_late_successor(start_delay: Duration) -> Result<Vec<Option<Rule>>, Violation> {
     let mut simulation = start_steady_load(7)?;
     start_cooldown(&mut simulation)?;
     simulation.run_for(from_s(3))?;
@@ -845,17 +758,4 @@ fn power_loss_in_the_cooldown_ends_one_view_by_resignation() -> TestResult {
     let rules = restart_with_late_successor(Duration::ZERO)?;
     assert_eq!(rules, [Some(Rule::Resignation)]);
     Ok(())
-}
-
-/// `unreachable` waits for 2 s after a quorum returns, but the new-view timeout does not.
-#[test]
-#[should_panic(expected = "a successor that is starting is replaced under no_progress")]
-fn successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown() {
-    let rules = restart_with_late_successor(from_ms(1500)).unwrap();
-    assert_eq!(rules[0], Some(Rule::Resignation));
-    assert!(
-        !rules.contains(&Some(Rule::NoProgress)),
-        "a successor that is starting is replaced under no_progress: {rules:?}"
-    );
-    assert_eq!(rules.len(), 1, "{rules:?}");
 }

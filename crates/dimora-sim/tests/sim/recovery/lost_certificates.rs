@@ -5,7 +5,7 @@ use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Simulation, Violation};
 use dimora_types::{Batch, InstanceId, NodeId, PeerMessage, Rule};
 
-use crate::lane_epochs::EndFirstEpoch;
+use crate::recovery::lane_epochs::EndFirstEpoch;
 use crate::support::*;
 
 /// Sends `victim` another batch than the others, and nothing that could correct it.

@@ -7,7 +7,7 @@ use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{CrashKind, Load, Simulation};
 use dimora_types::*;
 
-use crate::forged_logs::{SkipLogCheck, append_forged_blocks};
+use crate::safety::forged_logs::{SkipLogCheck, append_forged_blocks};
 use crate::support::*;
 
 /// Records the messages that a node sends.

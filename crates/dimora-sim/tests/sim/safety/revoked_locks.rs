@@ -1,6 +1,6 @@
 //! Locks and commit certificates that need a revoked key prove nothing and stop no view change (T2).
 
-mod missed_replacement;
+pub mod missed_replacement;
 
 use std::sync::{Arc, Mutex};
 
@@ -9,11 +9,11 @@ use dimora_sim::adversary::{Behavior, Context, Identity, Verdict};
 use dimora_sim::{CrashKind, Simulation};
 use dimora_types::*;
 
-use crate::revoked_keys::{replace_key, revoke_key};
+use crate::safety::revoked_keys::{replace_key, revoke_key};
 use crate::support::*;
 
 /// Stops the master's primary, which then counts as hostile, and returns it with its last proposal.
-fn stop_primary(simulation: &mut Simulation) -> (Identity, Arc<SignedProposal>) {
+pub fn stop_primary(simulation: &mut Simulation) -> (Identity, Arc<SignedProposal>) {
     let primary = simulation.get_master_primary();
     simulation.crash_node(primary, CrashKind::Kill);
     simulation.mark_faulty(primary);
@@ -23,7 +23,7 @@ fn stop_primary(simulation: &mut Simulation) -> (Identity, Arc<SignedProposal>) 
 }
 
 /// Returns three proposals above `parent` that add no batch, in ascending order.
-fn build_branch(
+pub fn build_branch(
     primary: &Identity,
     parent: &SignedProposal,
     time: Timestamp,
@@ -46,7 +46,7 @@ fn build_lock(proposal: &Arc<SignedProposal>, signers: &[Identity]) -> PeerMessa
 }
 
 /// Returns a certificate of both phases.
-fn build_certificate(
+pub fn build_certificate(
     proposal: &Arc<SignedProposal>,
     signers: &[Identity],
 ) -> Arc<ProposalCertificate> {
@@ -70,7 +70,7 @@ fn build_certificate(
     })
 }
 
-fn build_inputs(from: NodeId, messages: impl IntoIterator<Item = PeerMessage>) -> Vec<Input> {
+pub fn build_inputs(from: NodeId, messages: impl IntoIterator<Item = PeerMessage>) -> Vec<Input> {
     let messages = messages.into_iter();
     (messages.map(|message| Input::Message { from, message })).collect()
 }
@@ -149,7 +149,7 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
 /// After a key change, the hostile primaries of views 0 and 1 each complete a lock on their own branch,
 /// and show it to a part of the correct nodes. The second needs the retiring key, which is then revoked.
 /// The last `lagging_count` correct nodes have not executed the key change when they receive that lock.
-fn hide_locks_in_two_views(
+pub fn hide_locks_in_two_views(
     is_revoked: bool,
     sends_statements: bool,
     lagging_count: usize,
@@ -277,7 +277,7 @@ fn hidden_vote_under_a_retiring_key_does_not_split_the_nodes_at_its_revocation()
     hide_locks_in_two_views(true, true, 0)
 }
 
-struct RecordReplies(Arc<Mutex<Vec<Arc<Reply>>>>);
+pub struct RecordReplies(Arc<Mutex<Vec<Arc<Reply>>>>);
 
 impl Behavior for RecordReplies {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {

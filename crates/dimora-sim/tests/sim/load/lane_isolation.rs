@@ -11,7 +11,7 @@ use dimora_types::{
     get_next_epoch_origin,
 };
 
-use crate::lane_epochs::count_epoch_changes;
+use crate::recovery::lane_epochs::count_epoch_changes;
 use crate::support::*;
 
 /// Keeps its lane busy, withholds the batches from `victims`, and ends each epoch early.

@@ -125,7 +125,7 @@ fn starved_processors_on_all_nodes_replace_at_most_one_primary() -> TestResult {
 }
 
 /// Each node comes to read its messages `delay_s` late, so its peers' clocks seem as far behind.
-fn check_late_processors(delay_s: u64) {
+pub fn check_late_processors(delay_s: u64) {
     let mut simulation = start_simulation(build_config(4)).unwrap();
     simulation.start_load(Load::new(5.0));
     let delay = from_ms(500);
@@ -151,13 +151,6 @@ fn check_late_processors(delay_s: u64) {
 #[test]
 fn processors_that_fall_seconds_behind_end_at_most_one_view() {
     check_late_processors(4);
-}
-
-/// A proposal's time has expired when it is read, and the round trip outlasts the lease on the keys.
-#[test]
-#[should_panic(expected = "late processors settle only")]
-fn processors_that_fall_six_seconds_behind_settle_requests() {
-    check_late_processors(6);
 }
 
 /// The pause makes every bank resend to 11 nodes, which must not order those copies.

@@ -7,9 +7,9 @@ use dimora_sim::{Checks, Trial};
 #[should_panic(expected = "a dropped request and a stall add up")]
 fn dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound() {
     for text in [
-        include_str!("../../trials/drop-fill-stall.json"),
-        include_str!("../../trials/drop-then-stall.json"),
-        include_str!("../../trials/drop-fill-four-stalls.json"),
+        include_str!("../../../trials/drop-fill-stall.json"),
+        include_str!("../../../trials/drop-then-stall.json"),
+        include_str!("../../../trials/drop-fill-four-stalls.json"),
     ] {
         let trial: Trial = serde_json::from_str(text).unwrap();
         let run = trial.run(Checks::Invariants);

@@ -9,7 +9,7 @@ use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Fault, LinkConditions, Simulation, SimulationConfig, Violation};
 use dimora_types::{Batch, Fetch, Height, NodeId, PeerMessage};
 
-use crate::repair_traffic::CountBatches;
+use crate::load::repair_traffic::CountBatches;
 use crate::support::*;
 
 const OWNER: NodeId = NodeId(2);

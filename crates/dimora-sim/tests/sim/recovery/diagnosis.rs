@@ -5,8 +5,8 @@ use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Fault, Property, Simulation};
 use dimora_types::{Fetch, Height, NodeId, PeerMessage, Problem};
 
+use crate::safety::unproven_blocks::StripCertificates;
 use crate::support::*;
-use crate::unproven_blocks::StripCertificates;
 
 fn list_problems(simulation: &Simulation, node: u8) -> Vec<Problem> {
     simulation.get_status(NodeId(node)).unwrap().problems

@@ -1,0 +1,12 @@
+//! Promises and limits that are not met yet. Each test asserts what should hold, and is expected to panic.
+//! When one is fixed, move it to its subject.
+
+mod cold_executors;
+mod framing;
+mod full_lanes;
+mod interrupted_recovery;
+mod long_waits;
+mod missed_replacement;
+mod overload;
+mod scenario_limits;
+mod slow_clusters;

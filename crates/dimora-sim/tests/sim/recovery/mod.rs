@@ -1,0 +1,16 @@
+//! A node that is new, behind or has lost data catches up, and votes only when that is safe.
+
+mod carried_journal;
+mod catch_up;
+mod diagnosis;
+mod empty_disks;
+mod fetch_preemption;
+mod founding;
+pub mod interrupted_recovery;
+pub mod lane_epochs;
+mod log_damage;
+mod long_gaps;
+mod lost_certificates;
+mod rejoining;
+mod repairs_in_turn;
+mod unconfirmed_start;

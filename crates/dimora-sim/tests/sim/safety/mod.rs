@@ -1,0 +1,16 @@
+//! No fault loses a saved transfer, splits the order, or makes a correct node trust forged data (P1, P2, P5).
+
+mod coalition;
+mod collusion;
+mod disk_faults;
+pub mod forged_logs;
+mod hostile_nodes;
+mod key_change;
+mod ledger_time;
+mod procedures;
+pub mod revoked_keys;
+pub mod revoked_locks;
+pub mod unproven_blocks;
+mod untrusted_copies;
+mod upgrade;
+mod view_changes;

@@ -1,0 +1,16 @@
+//! A slow or hostile primary is replaced with evidence, and a correct one stays (P3, P4).
+
+mod backups;
+mod complaints;
+mod evidence;
+pub mod framing;
+mod heartbeats;
+mod hidden_tips;
+mod late_proposals;
+mod resignations;
+pub mod slow_clusters;
+mod split_holders;
+mod unlinked_certificates;
+mod unshared_proposals;
+mod vetoes;
+mod withheld_view_changes;
