@@ -33,14 +33,14 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SYNC_COUNT: u32 = 4;
 
 /// What the other components would add to a group commit, beyond what the outbox holds.
-#[derive(Debug, Default)]
-pub struct PendingWork {
+#[derive(Debug)]
+pub struct PendingWork<F> {
     pub may_sign_statements: bool,
     pub has_unchecked_statements: bool,
     /// When this node next proposes in the master.
     pub master_proposal_at: Option<Duration>,
-    /// When it next seals a batch or proposes in a backup.
-    pub paced_work_at: Option<Duration>,
+    /// Returns when it next seals a batch or proposes in a backup. That matters only if nothing else waits.
+    pub find_paced_work: F,
     /// Added to both commit intervals while messages queue on the links.
     pub pacing_delay: Duration,
 }
@@ -136,7 +136,7 @@ impl GroupCommitter {
     pub fn get_deadline(
         &self,
         env: &Environment,
-        work: &PendingWork,
+        work: PendingWork<impl FnOnce() -> Option<Duration>>,
         outbox: &Outbox,
     ) -> Option<Duration> {
         if outbox.has_pending_blocks() {
@@ -149,7 +149,7 @@ impl GroupCommitter {
     fn get_message_deadline(
         &self,
         env: &Environment,
-        work: &PendingWork,
+        work: PendingWork<impl FnOnce() -> Option<Duration>>,
         outbox: &Outbox,
     ) -> Option<Duration> {
         // A requested checkpoint precedes any further block, above all the first one after a start.
@@ -168,7 +168,7 @@ impl GroupCommitter {
         let paced_deadline = if has_work {
             Some(earliest)
         } else {
-            work.paced_work_at.map(|at| at.max(earliest))
+            (work.find_paced_work)().map(|at| at.max(earliest))
         };
         let proposal_deadline = work.master_proposal_at.map(|at| at.max(master_earliest));
         paced_deadline.into_iter().chain(proposal_deadline).min()
@@ -176,7 +176,12 @@ impl GroupCommitter {
 
     /// Returns false if the group commit that is due writes only blocks. On a slow disk the messages
     /// go early, since a write of blocks alone would delay them by a whole sync.
-    pub fn are_messages_due(&self, env: &Environment, work: &PendingWork, outbox: &Outbox) -> bool {
+    pub fn are_messages_due(
+        &self,
+        env: &Environment,
+        work: PendingWork<impl FnOnce() -> Option<Duration>>,
+        outbox: &Outbox,
+    ) -> bool {
         self.get_message_deadline(env, work, outbox)
             .is_some_and(|deadline| deadline <= env.uptime() || self.is_disk_slow())
     }

@@ -66,8 +66,17 @@ impl Notices {
         self.0.push_back(notice);
     }
 
-    pub fn append(&mut self, mut later: Self) {
-        self.0.append(&mut later.0);
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn append(&mut self, later: Self) {
+        if self.is_empty() {
+            *self = later;
+        } else if !later.is_empty() {
+            self.0.extend(later.0);
+        }
     }
 
     pub fn pop(&mut self) -> Option<Notice> {

@@ -164,10 +164,10 @@ impl Agreement {
     /// The base of a view does not count, because only a proposal of that view can commit it.
     fn count_accepted_proposal(&mut self, env: &Environment, peers: &Peers) -> Notices {
         let master = self.master();
-        let Some(accepted) = master
-            .get_accepted()
-            .filter(|it| it.tip() != self.counted_tip)
-        else {
+        if master.get_accepted_tip() == Some(self.counted_tip) {
+            return Notices::none();
+        }
+        let Some(accepted) = master.get_accepted() else {
             return Notices::none();
         };
         // While a proposal is expiring, only the lock counts. It must count, because where messages take

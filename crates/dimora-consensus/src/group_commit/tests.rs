@@ -30,9 +30,12 @@ impl Fixture {
     fn get_deadline(&self, may_sign_statements: bool) -> Option<Duration> {
         let work = PendingWork {
             may_sign_statements,
-            ..PendingWork::default()
+            has_unchecked_statements: false,
+            master_proposal_at: None,
+            find_paced_work: || None,
+            pacing_delay: Duration::ZERO,
         };
-        self.committer.get_deadline(&self.env, &work, &self.outbox)
+        self.committer.get_deadline(&self.env, work, &self.outbox)
     }
 }
 

@@ -14,21 +14,23 @@ impl Replica {
             return None;
         }
         let work = self.find_pending_work();
-        self.committer.get_deadline(&self.env, &work, &self.outbox)
+        self.committer.get_deadline(&self.env, work, &self.outbox)
     }
 
-    fn find_pending_work(&self) -> PendingWork {
+    fn find_pending_work(&self) -> PendingWork<impl FnOnce() -> Option<Duration>> {
         let Self { env, agreement, .. } = self;
         let pacing = self.get_proposal_pacing();
         let get_proposal_deadline =
-            |instance| agreement.get_proposal_deadline(env, instance, pacing, &self.lanes);
-        let backup_deadlines = agreement.backups().iter().filter_map(get_proposal_deadline);
-        let seal_deadline = self.mempool.get_seal_deadline(borrow_local_state!(self));
+            move |instance| agreement.get_proposal_deadline(env, instance, pacing, &self.lanes);
         PendingWork {
             may_sign_statements: self.recovery.may_sign_statements(env),
             has_unchecked_statements: self.inbox.has_unchecked(),
             master_proposal_at: get_proposal_deadline(agreement.master()),
-            paced_work_at: backup_deadlines.chain(seal_deadline).min(),
+            find_paced_work: move || {
+                let backup_deadlines = agreement.backups().iter().filter_map(get_proposal_deadline);
+                let seal_deadline = self.mempool.get_seal_deadline(borrow_local_state!(self));
+                backup_deadlines.chain(seal_deadline).min()
+            },
             pacing_delay: self.peers.queues().get_pacing_delay(),
         }
     }
@@ -45,7 +47,7 @@ impl Replica {
     /// them are in the same statement.
     pub(super) fn start_group_commit(&mut self) {
         let work = self.find_pending_work();
-        if !(self.committer).are_messages_due(&self.env, &work, &self.outbox) {
+        if !(self.committer).are_messages_due(&self.env, work, &self.outbox) {
             return self.committer.persist_blocks(&self.env, &mut self.outbox);
         }
         self.seal_batches();

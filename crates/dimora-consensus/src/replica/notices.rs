@@ -4,8 +4,16 @@ use super::Replica;
 use crate::notice::{Notice, Notices};
 
 impl Replica {
+    /// Most steps return no notice, and then cost no call.
+    #[inline]
+    pub(super) fn dispatch(&mut self, notices: Notices) {
+        if !notices.is_empty() {
+            self.drain_notices(notices);
+        }
+    }
+
     /// Handles `notices`, and those that they cause, in order.
-    pub(super) fn dispatch(&mut self, mut notices: Notices) {
+    fn drain_notices(&mut self, mut notices: Notices) {
         while let Some(notice) = notices.pop() {
             notices.append(self.handle_notice(notice));
         }

@@ -146,6 +146,10 @@ impl Instance {
     }
 
     /// Returns the highest proposal of the chain that this node can vote for.
+    pub fn get_accepted_tip(&self) -> Option<Tip> {
+        self.chain.as_ref()?.get_tip(self.accepted_height)
+    }
+
     pub fn get_accepted(&self) -> Option<&Arc<SignedProposal>> {
         self.get_proposal(self.accepted_height)
     }
