@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Height, Phase, ProposalCertificate, SignedProposal, SignedStatement, Tip,
+    Cut, Height, Phase, ProposalCertificate, Rank, SignedProposal, SignedStatement, Tip,
     are_contradictory, get_rank,
 };
 
@@ -164,6 +164,11 @@ impl Instance {
             Phase::Commit => &self.commits,
         };
         let quorum = self.committee.quorum();
+        // Most calls find no new quorum at all, and `is_counted` checks a key for each vote.
+        let greatest_height = tally.find_height(chain, quorum, |vote| vote.tip.height)?;
+        if !self.is_new_rank(phase, (self.view(), greatest_height)) {
+            return None;
+        }
         let get_height = |vote: &Vote| if is_counted(vote) { vote.tip.height } else { 0 };
         let height = tally.find_height(chain, quorum, get_height)?;
         let proposal = self.proposals.find(chain.get_tip(height)?)?;
@@ -180,9 +185,13 @@ impl Instance {
     }
 
     pub fn is_new_certificate(&self, phase: Phase, proposal: &SignedProposal) -> bool {
+        self.is_new_rank(phase, (proposal.view, proposal.height()))
+    }
+
+    fn is_new_rank(&self, phase: Phase, (view, height): Rank) -> bool {
         match phase {
-            Phase::Prepare => (proposal.view, proposal.height()) > get_rank(self.lock()),
-            Phase::Commit => proposal.height() > self.committed_height(),
+            Phase::Prepare => (view, height) > get_rank(self.lock()),
+            Phase::Commit => height > self.committed_height(),
         }
     }
 
