@@ -176,8 +176,70 @@ fn the_published_vectors_match() {
             encode(&command.signatures[0].signature),
         ),
     ];
+    let vectors = vectors.into_iter().chain(build_version_4_vectors());
     let actual = vectors.map(|(name, bytes)| (name.to_owned(), hex::encode(bytes)));
-    assert_eq!(BTreeMap::from(actual), read_vectors());
+    assert_eq!(BTreeMap::from_iter(actual), read_vectors());
+}
+
+fn build_version_4_vectors() -> [(&'static str, Vec<u8>); 5] {
+    let transfer = build_transfer();
+    let guards = [GuardMode::AnyOutcome, GuardMode::OnSuccess].map(|mode| {
+        Some(Guard {
+            key: [0x11; 16],
+            value: [0x22; 8],
+            mode,
+        })
+    });
+    let with_checks = Transfer {
+        repeat_checks: RepeatChecks {
+            is_undated: true,
+            guards,
+            customer_digest: Some(7),
+        },
+        ..transfer.clone()
+    };
+    let with_details = Transfer {
+        details: Some(Arc::new(SealedDetails {
+            hash: Digest([0xaa; 32]),
+            payee_key_number: 2,
+            payer_key_number: 1,
+            ciphertext: [0xbb; 3].into(),
+        })),
+        return_of: Some(Return {
+            original_id: transfer.id,
+            reason: "AC04".parse().unwrap(),
+        }),
+        ..transfer.clone()
+    };
+    let pin = Operation::Pin(PinRequest {
+        currency: Currency::EUR,
+        start: Some(Bound {
+            time: CREATED_AT,
+            entry_count: Some(3),
+        }),
+        end: None,
+    });
+    let tag = ItemTag::new(&sign_transfers(vec![transfer.clone()]).unwrap().digest(), 1);
+    let fingerprint = Fingerprint::compute_tagged(&transfer, tag);
+    let similar = TransferStatus::CheckConflict(ConflictReason::SimilarId, FirstStatus::Settled);
+    let results = [(TransferStatus::Settled, true), (similar, false)].map(|(status, is_replay)| {
+        TransferResult {
+            status,
+            height: 7,
+            is_duplicate: true,
+            is_replay,
+        }
+    });
+    [
+        ("transfer_with_checks", encode(&with_checks)),
+        ("return_with_details", encode(&with_details)),
+        ("pin_operation", encode(&pin)),
+        ("tagged_fingerprint", fingerprint.as_bytes().to_vec()),
+        (
+            "repeated_outcome",
+            encode(&Outcome::Transfers(results.into())),
+        ),
+    ]
 }
 
 #[test]

@@ -152,3 +152,60 @@ fn a_nonce_changes_the_digest_and_not_the_operation() {
     let joined = SignedRequest::from_parts([sender, rest].concat().into(), first.signature());
     assert_eq!(joined.unwrap(), first);
 }
+
+#[test]
+fn checks_returns_and_pins_count_as_operations() {
+    let guard = |mode| Some(Guard::new("key", "value", mode));
+    let with_checks = |is_undated, guards| {
+        let repeat_checks = RepeatChecks {
+            is_undated,
+            guards,
+            customer_digest: Some(7),
+        };
+        Operation::Transfers(vec![
+            Transfer {
+                repeat_checks,
+                ..build_transfer()
+            };
+            2
+        ])
+    };
+    let guards = [guard(GuardMode::AnyOutcome), guard(GuardMode::OnSuccess)];
+    let return_of = Some(Return {
+        original_id: 1.into(),
+        reason: ReasonCode::UNSPECIFIED,
+    });
+    let bound = Some(Bound {
+        time: CREATED_AT,
+        entry_count: None,
+    });
+    let pin = PinRequest {
+        currency: Currency::EUR,
+        start: bound,
+        end: bound,
+    };
+    for (operation, item_count, operation_count) in [
+        (with_checks(false, [None; 2]), 2, 2),
+        (with_checks(true, [None; 2]), 2, 4),
+        (with_checks(false, guards), 2, 6),
+        (with_checks(true, guards), 2, 10),
+        (
+            Operation::Transfers(vec![Transfer {
+                return_of,
+                ..build_transfer()
+            }]),
+            1,
+            9,
+        ),
+        (Operation::Pin(pin), 0, 9),
+    ] {
+        let request =
+            UnsignedRequest::new(Submitter::Bank(BankId(1)), PublicKey([1; 32]), &operation);
+        let request = request.unwrap().with_signature(Signature([0; 64]));
+        assert_eq!(
+            (request.item_count(), request.operation_count()),
+            (item_count, operation_count)
+        );
+        assert!(request.has_version_4_fields());
+    }
+}
