@@ -151,6 +151,22 @@ pub fn build_requests() -> Vec<Arc<SignedRequest>> {
         expires_at: (id == 2).then_some(Timestamp(TIME.0 + 60_000)),
         is_two_phase: id > 1,
         is_linked: id == 1,
+        details: (id == 3).then(|| {
+            Arc::new(SealedDetails {
+                hash: Digest([1; 32]),
+                payee_key_number: 1,
+                payer_key_number: 0,
+                ciphertext: [2; 3].into(),
+            })
+        }),
+        repeat_checks: RepeatChecks {
+            is_undated: id != 2,
+            guards: [
+                (id == 1).then(|| Guard::new("key", &id, GuardMode::AnyOutcome)),
+                None,
+            ],
+            customer_digest: (id == 3).then_some(7),
+        },
         ..Transfer::new(id.into(), BankId(2), Amount(1250), Currency::EUR, TIME)
     };
     let key = TransferKey {
@@ -168,15 +184,42 @@ pub fn build_requests() -> Vec<Arc<SignedRequest>> {
         Query::FindBank("AAAADEFF123".parse().expect("the alias is valid")),
         Query::GetBank(BankId(1)),
         Query::AdminSequence,
+        Query::HasUnguardedIds,
+        Query::DetailsKeys(vec![BankId(2)]),
     ];
     let sign_as_bank =
         |id, operation| CLUSTER.sign_request(Submitter::Bank(BankId(id)), &operation);
+    let returned = Transfer {
+        return_of: Some(Return {
+            original_id: 1.into(),
+            reason: ReasonCode::UNSPECIFIED,
+        }),
+        ..Transfer::new(1.into(), BankId(1), Amount(1), Currency::EUR, TIME)
+    };
+    let bound = Some(Bound {
+        time: TIME,
+        entry_count: Some(1),
+    });
+    let pin = PinRequest {
+        currency: Currency::EUR,
+        start: bound,
+        end: None,
+    };
     let mut requests = vec![
+        sign_as_bank(
+            2,
+            Operation::SetDetailsKey(DetailsKey {
+                number: 1,
+                public_key: [3; 32],
+            }),
+        ),
         sign_as_bank(
             1,
             Operation::Transfers((1..=3).map(build_transfer).collect()),
         ),
         sign_as_bank(2, Operation::Resolve(vec![resolution])),
+        CLUSTER.sign_call(BankId(2), 0, &Operation::Transfers(vec![returned])),
+        sign_as_bank(1, Operation::Pin(pin)),
     ];
     requests.extend(
         (1..)

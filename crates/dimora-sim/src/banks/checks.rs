@@ -1,7 +1,8 @@
-//! Derives repeat checks and pins from random bytes. They have few keys, so that they collide.
+//! Derives repeat checks, pins and details from random bytes. They have few keys, so that they collide.
 
 use dimora_types::{
-    Bound, Currency, Guard, GuardMode, PinRequest, RepeatChecks, Timestamp, TransferId,
+    BankId, Bound, Currency, Digest, Guard, GuardMode, PinRequest, RepeatChecks, SealedDetails,
+    Timestamp, Transfer, TransferId,
 };
 
 const GUARD_MODES: [GuardMode; 3] = [
@@ -38,4 +39,20 @@ pub fn derive_pin_request(bytes: [u8; 16], now: Timestamp) -> PinRequest {
         start: Some(derive_bound(&bytes)),
         end: Some(derive_bound(&bytes[3..])),
     }
+}
+
+/// Only banks with odd ids register a details key.
+pub fn has_details_key(bank: BankId) -> bool {
+    !bank.0.is_multiple_of(2)
+}
+
+/// One id in sixteen has details. They are stale until both parties have registered their keys.
+pub fn derive_details(payer: BankId, transfer: &Transfer) -> Option<SealedDetails> {
+    let [.., selector, content] = transfer.id.0;
+    selector.is_multiple_of(16).then(|| SealedDetails {
+        hash: Digest([content; 32]),
+        payee_key_number: has_details_key(transfer.payee).into(),
+        payer_key_number: has_details_key(payer).into(),
+        ciphertext: [content; 8].into(),
+    })
 }

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{
-    AdminAction, Amount, BankId, ClusterFile, Currency, Decision, Digest, Operation, Outcome,
-    Query, Reference, RequestNonce, Resolution, SecretKey, SignedRequest, Submitter, Timestamp,
-    Transfer, TransferId, TransferKey,
+    AdminAction, Amount, BankId, ClusterFile, Currency, Decision, DetailsKey, Digest, Operation,
+    Outcome, Query, ReasonCode, Reference, RequestNonce, Resolution, Return, SecretKey,
+    SignedRequest, Submitter, Timestamp, Transfer, TransferId, TransferKey,
 };
 
 use super::administration::Administration;
-use super::checks::{derive_checks, derive_pin_request};
+use super::checks::{derive_checks, derive_details, derive_pin_request, has_details_key};
 use super::{Load, Mix};
 use crate::random::Random;
 
@@ -87,7 +87,7 @@ impl Workload {
                 let (submitter, operation) = self.draw_any_operation(bank, load, now);
                 // Two of three requests have a nonce, as those of the client library do.
                 let nonce = (!self.request_count.is_multiple_of(3)
-                    || matches!(operation, Operation::Pin(_)))
+                    || matches!(operation, Operation::Pin(_) | Operation::SetDetailsKey(_)))
                 .then_some(self.request_count.to_le_bytes());
                 return self.sign_with_nonce(submitter, nonce, &operation);
             }
@@ -175,6 +175,13 @@ impl Workload {
                     self.build_query(query),
                 )
             }
+            (6, _) if has_details_key(bank) && self.request_count.is_multiple_of(2) => {
+                let key = DetailsKey {
+                    number: 1,
+                    public_key: [1; 32],
+                };
+                (bank, Operation::SetDetailsKey(key))
+            }
             (6, _) => {
                 let name = format!("bank-{bank}")
                     .parse()
@@ -197,6 +204,17 @@ impl Workload {
                     payer,
                     Operation::Transfers(vec![transfer, self.draw_transfer(payer, load, now)]),
                 )
+            }
+            (12, Some((payer, original))) if self.request_count.is_multiple_of(4) => {
+                let id = TransferId(self.random.draw_bytes());
+                let transfer = Transfer {
+                    return_of: Some(Return {
+                        original_id: original.id,
+                        reason: ReasonCode::UNSPECIFIED,
+                    }),
+                    ..Transfer::new(id, payer, original.amount, original.currency, now)
+                };
+                (original.payee, Operation::Transfers(vec![transfer]))
             }
             (10..=11, _) if !self.reservations.is_empty() => {
                 let (key, payee) = self.random.choose_value(&self.reservations);
@@ -238,6 +256,7 @@ impl Workload {
     ) -> Transfer {
         let mut transfer = self.draw_transfer(payer, load, now);
         transfer.repeat_checks = derive_checks(transfer.id);
+        transfer.details = derive_details(payer, &transfer).map(Arc::new);
         let random = &mut self.random;
         // Large amounts exhaust accounts, so that outcomes depend on the order of execution.
         transfer.amount.0 *= random.choose_value(&[0, 1, 1, 1000, 1000, 500_000, 500_000, 500_000]);

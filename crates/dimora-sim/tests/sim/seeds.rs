@@ -99,11 +99,15 @@ fn workload_covers_every_ledger_operation() -> TestResult {
     }
     let entries = history.reference().1.entries.values().flatten();
     seen.extend(entries.map(|entry| entry.kind.as_str().to_owned()));
+    for entry in history.reference().1.entries.values().flatten() {
+        seen.extend(entry.extras.return_of.map(|_| "returned".to_owned()));
+        seen.extend(entry.extras.details.map(|_| "detailed".to_owned()));
+    }
     let expected = "Transfers Accounts Transfer Bank AdminSequence Admin EvidenceRecorded \
         RegisterBank SuspendBank ResumeBank SetBankKey Fund Withdraw SetCreditLimit SetOperators \
         settled pending duplicate insufficient_funds id_conflict expired rejected_by_payee \
         linked_transfer_failed payer_suspended reservation release funding withdrawal \
-        Pins similar_id";
+        Pins DetailsKeys similar_id no_details_key returned detailed";
     let missing: Vec<_> = expected
         .split_whitespace()
         .filter(|name| !seen.contains(*name))

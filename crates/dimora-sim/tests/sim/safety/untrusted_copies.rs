@@ -19,7 +19,13 @@ fn restore_copies(forgery: Option<BackupForgery>) -> Result<Simulation, Violatio
             is_snapshot,
             is_in_place,
         };
+        let restore_count = simulation.record().restore_count;
         simulation.restore_node(TARGET, restore);
+        // No snapshot can be made in the round trip in which its checkpoint has no certificate yet.
+        if forgery.is_none() && simulation.record().restore_count == restore_count {
+            simulation.run_for(from_s(1) / 10)?;
+            simulation.restore_node(TARGET, restore);
+        }
         simulation.start_node(TARGET);
         simulation.run_for(from_s(1))?;
         simulation.audit_stores()?;
