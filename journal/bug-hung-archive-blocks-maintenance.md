@@ -1,4 +1,4 @@
-# An archive that hangs blocks the maintenance (open)
+# An archive that hangs blocks the maintenance
 
 **Found by** a model that tested the archive on real nodes.
 
@@ -9,4 +9,6 @@
 **What failed.** The attempt set `dimora_archive_available_bytes` to 0 before each measurement, and waited only 5 s for that thread at a stop. On the paused mount the gauge
 still kept its value, and the process still ran 15 s after SIGTERM. It is not merged. A fix needs the archive's I/O on a thread of its own.
 
-**Test.** `the_maintenance_continues_while_the_archive_hangs`, which is expected to fail.
+**Fixed later**: see `storage-layers.md`.
+
+**Test.** `the_maintenance_continues_while_the_archive_hangs`.

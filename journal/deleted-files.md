@@ -31,7 +31,7 @@ for this purpose.
 **Cost.** One `fstat` per open, one more open per rename and removal, a shared lock per read and write, and per second one
 listing and one open of each open file.
 
-**Left.** A crash within a second of the deletion loses the file, like any damage. Copying onto a file keeps its inode,
+**Left.** A crash within a second of the deletion loses the file, like any damage; a page file then comes from a peer (`page-repair.md`). Copying onto a file keeps its inode,
 and is damage too.
 
 ## Assumptions of `FileDisk`

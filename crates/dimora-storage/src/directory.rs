@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Digest, encode};
+use dimora_types::{Digest, IdLogKind, encode};
 use siphasher::sip::SipHasher13;
 
 use crate::disk::{
@@ -16,8 +16,8 @@ use crate::disk::{
 };
 use crate::error::{IoContext, Result, tolerate_damage};
 use crate::layout::{
-    CHECKPOINT_NAME, COPY_SUFFIX, IdLogKind, JOURNAL_NAME, NamePattern, SEGMENT_NAMES,
-    TEMPORARY_SUFFIX, is_managed_file,
+    CHECKPOINT_NAME, COPY_SUFFIX, JOURNAL_NAME, NamePattern, SEGMENT_NAMES, TEMPORARY_SUFFIX,
+    get_run_names, is_managed_file,
 };
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RecordFile, RecordKind};
 
@@ -40,7 +40,7 @@ impl DataDirectory {
     pub fn new(disk: Arc<dyn Disk>, cluster_id: Digest, seed: u128) -> Self {
         Self {
             disk,
-            run_names: IdLogKind::Window.run_names(),
+            run_names: get_run_names(IdLogKind::Window),
             restoring_disk: None,
             cluster_id,
             seed,
@@ -142,14 +142,18 @@ impl DataDirectory {
         Ok(version)
     }
 
-    /// Opens the file of `handle` again, and writes its header anew if that is damaged.
+    /// Opens the file of `handle` again, and writes its header anew unless it is intact and has the same salt.
+    /// Fails if the store has replaced the file.
     pub fn repair_header(&self, handle: &RecordFile) -> Result<RecordFile> {
         let name = &handle.name;
-        if let Some(file) = tolerate_damage(self.open_file(name))? {
-            return Ok(file);
-        }
         let file = self.disk.open_file(name).add_context("open", name)?;
-        RecordFile::initialize(name, file, self.cluster_id, handle.salt)
+        if file.get_file_id().add_context("open", name)? != handle.get_file_id()? {
+            return Err(handle.report_damage(0));
+        }
+        match tolerate_damage(RecordFile::open(name, file.clone(), self.cluster_id))? {
+            Some(opened) if opened.salt == handle.salt => Ok(opened),
+            _ => RecordFile::initialize(name, file, self.cluster_id, handle.salt),
+        }
     }
 
     /// Creates a file that has a temporary name until [`Self::publish_file`].

@@ -2,7 +2,8 @@
 //!
 //! The state is a function of the log. A damaged id index is built again from the id log. If
 //! that or the checkpoint is damaged, the executor executes the log again. At a damaged block it
-//! waits until the scrub has repaired it. While it waits for block 1, it keeps trying the checkpoint.
+//! waits until the scrub has repaired it. While it waits for block 1, it keeps trying the checkpoint,
+//! whose pages a peer may supply.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,13 +11,13 @@ use std::time::Instant;
 
 use dimora_ledger::{ExtractBuilder, Ledger};
 use dimora_types::{
-    BankId, Block, Height, Outcome, SignedProposal, TransferId, TransferKey, TransferRecord,
+    BankId, Block, Height, IdLogKind, Outcome, SignedProposal, TransferId, TransferKey,
+    TransferRecord,
 };
 
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
-use crate::layout::IdLogKind;
 use crate::log::LogReader;
 use crate::state::{FlushedLogs, SharedState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
@@ -32,6 +33,8 @@ pub struct Executor {
     source: StateSource,
     /// Receives the header of each executed block, if the state is known to be genuine.
     pub(crate) headers: Option<Arc<HeaderStore>>,
+    /// If false, damage that neither the checkpoint nor the log can replace is an error.
+    pub(crate) waits_for_pages: bool,
     checkpoint_height: Height,
     transfers_since_checkpoint: u64,
     running_checkpoint: Option<JobHandle<FlushedLogs>>,
@@ -49,6 +52,7 @@ impl Executor {
             state,
             log,
             headers: None,
+            waits_for_pages: false,
             transfers_since_checkpoint: 0,
             running_checkpoint: None,
             checkpoint_worker: Worker::start("storage-flush", source.options.uses_threads)?,
@@ -216,7 +220,10 @@ impl Executor {
     /// Returns false if the state is still a placeholder.
     fn reopen_state(&mut self) -> Result<bool> {
         let is_throttled = self.source.options.uses_threads && self.log.get_first_height() > 1;
-        if (self.reopen_at).is_some_and(|time| !is_throttled || time <= Instant::now()) {
+        let is_repaired = || !self.source.shared.checkpoint.is_unusable();
+        if (self.reopen_at)
+            .is_some_and(|time| !is_throttled || time <= Instant::now() || is_repaired())
+        {
             (self.state, self.reopen_at) = open_state(&self.log, &self.source)?;
             self.checkpoint_height = self.state.ledger.height();
         }
@@ -244,7 +251,11 @@ impl Executor {
             self.state.finish_checkpoint(flushed);
         }
         self.state.maintain_indexes()?;
-        if self.transfers_since_checkpoint >= self.source.options.checkpoint_transfer_count
+        let is_requested = self.reopen_at.is_none()
+            && self.running_checkpoint.is_none()
+            && self.source.shared.checkpoint.take_request();
+        if is_requested
+            || self.transfers_since_checkpoint >= self.source.options.checkpoint_transfer_count
             || self.state.ledger.height() - self.checkpoint_height
                 >= self.source.options.checkpoint_block_count
         {
@@ -287,21 +298,38 @@ impl Executor {
             tolerate_damage(handle.wait_for_result())?;
         }
         let first_height = self.log.get_first_height();
+        let start = Instant::now();
         let state = self.source.rebuild_state(damage, first_height == 1)?;
-        self.state = state.ok_or(StorageError::IncompleteLog(1))?;
+        if state.is_none() && !self.waits_for_pages {
+            return Err(StorageError::IncompleteLog(1));
+        }
+        (self.state, self.reopen_at) = ensure_state(state, &self.source, start)?;
         let height = self.state.ledger.height();
         (self.checkpoint_height, self.transfers_since_checkpoint) = (height, 0);
-        if height + 1 < first_height {
+        if self.reopen_at.is_none() && height + 1 < first_height {
             return Err(StorageError::IncompleteLog(height + 1));
         }
         Ok(())
     }
 }
 
-/// Returns the state, and for a placeholder the time of the next attempt.
 fn open_state(log: &LogReader, source: &StateSource) -> Result<(State, Option<Instant>)> {
     let start = Instant::now();
-    if let Some(state) = source.open_state(log.get_first_height() == 1)? {
+    ensure_state(
+        source.open_state(log.get_first_height() == 1)?,
+        source,
+        start,
+    )
+}
+
+/// Returns `state`, or else a placeholder with the time of the next attempt. The last one began at `start`.
+fn ensure_state(
+    state: Option<State>,
+    source: &StateSource,
+    start: Instant,
+) -> Result<(State, Option<Instant>)> {
+    source.shared.checkpoint.set_unusable(state.is_none());
+    if let Some(state) = state {
         return Ok((state, None));
     }
     let delay = (start.elapsed() * REOPEN_DELAY_FACTOR).max(source.options.read_error_timeout);

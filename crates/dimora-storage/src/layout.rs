@@ -9,9 +9,9 @@
 //! new version, which that program refuses. The manifest is at version 4, and has its creation id from
 //! version 3. The other kinds are at version 1. Every older version stays readable.
 //!
-//! This module imports no other, so every layer can use it.
+//! This module imports no other of this crate, so every layer can use it.
 
-use IdLogKind::{Permanent, Window};
+use dimora_types::IdLogKind::{self, Permanent, Window};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Ends the name of the second copy of a value that no other file could rebuild.
@@ -41,6 +41,8 @@ pub(crate) const COMMIT_NAME: &str = "staged.commit";
 pub(crate) const PROBE_NAME: &str = "probe";
 /// The unfinished copy of a file that another process has deleted or replaced.
 pub(crate) const RESTORED_NAME: &str = "restored";
+/// A generation of pages from a peer, until its digest has proved it.
+pub(crate) const FETCHED_NAME: &str = "fetched";
 /// Exists from the loss of the journal until the core replaces it.
 pub(crate) const DAMAGE_MARKER_NAME: &str = "recovering";
 /// The same for lost records of the log.
@@ -86,31 +88,18 @@ impl NamePattern {
     }
 }
 
-/// One of the ledger's two logs of records. Each has page files and an index of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum IdLogKind {
-    /// The id log, whose records expire with the id window.
-    Window,
-    /// The permanent log, which holds markers, guards and pins.
-    Permanent,
+/// The number in a name is that of the file's first page.
+pub(crate) const fn get_page_file_names(log: IdLogKind) -> NamePattern {
+    match log {
+        Window => NamePattern::new("ids", "pages"),
+        Permanent => NamePattern::new("permanent", "pages"),
+    }
 }
 
-impl IdLogKind {
-    pub const ALL: [Self; 2] = [Self::Window, Self::Permanent];
-
-    /// The number in a name is that of the file's first page.
-    pub const fn page_file_names(self) -> NamePattern {
-        match self {
-            Self::Window => NamePattern::new("ids", "pages"),
-            Self::Permanent => NamePattern::new("permanent", "pages"),
-        }
-    }
-
-    pub const fn run_names(self) -> NamePattern {
-        match self {
-            Self::Window => NamePattern::new("index", "run"),
-            Self::Permanent => NamePattern::new("permanent", "run"),
-        }
+pub(crate) const fn get_run_names(log: IdLogKind) -> NamePattern {
+    match log {
+        Window => NamePattern::new("index", "run"),
+        Permanent => NamePattern::new("permanent", "run"),
     }
 }
 
@@ -135,7 +124,7 @@ pub(crate) enum FileKind {
     Scratch,
 }
 
-const FIXED_NAMES: [(&str, FileKind); 15] = [
+const FIXED_NAMES: [(&str, FileKind); 16] = [
     (JOURNAL_NAME, FileKind::Journal),
     (SPARE_NAME, FileKind::Journal),
     (PREVIOUS_NAME, FileKind::Journal),
@@ -150,16 +139,17 @@ const FIXED_NAMES: [(&str, FileKind); 15] = [
     (MANIFEST_NAME, FileKind::Manifest),
     (COMMIT_NAME, FileKind::Scratch),
     (PROBE_NAME, FileKind::Scratch),
+    (FETCHED_NAME, FileKind::Scratch),
     (RESTORED_NAME, FileKind::Scratch),
 ];
 
 const NUMBERED_NAMES: [(NamePattern, FileKind); 9] = [
     (SEGMENT_NAMES, FileKind::Segment),
     (TABLE_NAMES, FileKind::Table),
-    (Window.page_file_names(), FileKind::Pages(Window)),
-    (Window.run_names(), FileKind::IdRun(Window)),
-    (Permanent.page_file_names(), FileKind::Pages(Permanent)),
-    (Permanent.run_names(), FileKind::IdRun(Permanent)),
+    (get_page_file_names(Window), FileKind::Pages(Window)),
+    (get_run_names(Window), FileKind::IdRun(Window)),
+    (get_page_file_names(Permanent), FileKind::Pages(Permanent)),
+    (get_run_names(Permanent), FileKind::IdRun(Permanent)),
     (HISTORY_RUN_NAMES, FileKind::HistoryRun),
     (EVIDENCE_NAMES, FileKind::Evidence),
     (HEADER_NAMES, FileKind::Headers),

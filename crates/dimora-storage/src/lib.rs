@@ -46,7 +46,10 @@ pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
 pub use file_monitor::FileMonitor;
-pub use maintenance::{Archiver, Maintenance, RepairError, RepairSource, Retention, ScrubStep};
+pub use maintenance::{
+    Archiver, DamagedPages, Maintenance, PageSource, RepairError, RepairSource, Retention,
+    ScrubStep,
+};
 pub use options::StoreOptions;
 pub use owner::Owner;
 pub use reader::{HistoryPage, Reader};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::disk::Disk;
+use crate::error::{Result, StorageError};
 use crate::owner::Owner;
 
 #[derive(Clone)]
@@ -29,7 +30,7 @@ pub struct StoreOptions {
     pub startup_verification_bytes: u64,
     /// How long a read error must last before it counts as damage.
     pub read_error_timeout: Duration,
-    /// Once it returns true, the build of an id index ends with [`crate::StorageError::Cancelled`],
+    /// Once it returns true, the build of an id index and a repair of pages end with [`crate::StorageError::Cancelled`],
     /// and no call waits long for the archive.
     pub is_cancelled: Arc<dyn Fn() -> bool + Send + Sync>,
     /// How long a call to the archive may last before the archive counts as stalled. Only the archiver
@@ -39,6 +40,15 @@ pub struct StoreOptions {
     pub archive: Option<Arc<dyn Disk>>,
     /// The node that opens the directory. Without one, any node's directory opens.
     pub owner: Option<Owner>,
+}
+
+impl StoreOptions {
+    pub(crate) fn check_cancellation(&self) -> Result<()> {
+        if (self.is_cancelled)() {
+            return Err(StorageError::Cancelled);
+        }
+        Ok(())
+    }
 }
 
 impl Default for StoreOptions {

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 
 use dimora_types::{
     AccountEntry, BankId, Block, BlockCertificate, BlockHeader, ClusterFile, Currency, Digest,
-    Direction, Evidence, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, RuleVersion, SignedCommand,
-    SignedProposal, Timestamp, View,
+    Direction, Evidence, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT, PageRange, RuleVersion,
+    SignedCommand, SignedProposal, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -306,6 +306,29 @@ impl Reader {
             Err(StorageError::MissingBlock(_)) => Ok(None),
             result => Ok(tolerate_damage(result)?.map(|block| block.record.proposal)),
         }
+    }
+
+    /// Returns the pages of `range` for a peer's repair, or `None` unless the last checkpoint has them all intact.
+    pub fn read_pages(&self, range: &PageRange) -> Result<Option<Vec<u8>>> {
+        let numbers = range.list_numbers();
+        let files = self.state.checkpoint.list_page_files();
+        let Some(file) = files.iter().find(|file| {
+            file.id().log == range.log
+                && file.pages.start <= numbers.start
+                && numbers.end <= file.pages.end
+        }) else {
+            return Ok(None);
+        };
+        let bytes = tolerate_damage(file.read_content(numbers))?;
+        if bytes.is_none() {
+            self.state.damage.insert_page_file(file.id());
+        }
+        Ok(bytes)
+    }
+
+    /// Has the executor write a checkpoint after its next block, so that [`Self::read_pages`] has the newest pages.
+    pub fn request_checkpoint(&self) {
+        self.state.checkpoint.request();
     }
 
     /// A block may have no certificate. A later block's certificate covers it.

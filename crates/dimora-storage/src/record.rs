@@ -176,6 +176,11 @@ impl RecordFile {
         self.file.sync().add_context("sync", &self.name)
     }
 
+    pub fn get_file_id(&self) -> Result<u128> {
+        let id = self.file.get_file_id();
+        id.add_context("read the metadata of", &self.name)
+    }
+
     pub fn get_creation_id(&self) -> Result<Option<u128>> {
         let id = self.file.get_creation_id();
         id.add_context("read the metadata of", &self.name)

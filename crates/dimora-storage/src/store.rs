@@ -60,6 +60,7 @@ impl Store {
         let source = StateSource::open(directory, cluster, &options)?;
         let mut executor = Executor::open(log.clone(), source)?;
         executor.headers = Some(headers.clone());
+        executor.waits_for_pages = true;
         let (files, recovered) = recover(&log, &mut executor)?;
         let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
         bound_history_loss(executor.shared_state(), first_height, last_height)?;

@@ -18,6 +18,7 @@ use crate::evidence::Evidence;
 use crate::hash::{Digest, Tip};
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
 use crate::node_table::KeyChanges;
+use crate::page_range::PageRange;
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
@@ -71,6 +72,13 @@ pub enum PeerMessage {
     EndOfAnswer(FetchId),
     /// For operators only. The core neither sends nor reads it.
     Service(Arc<ServiceStatus>),
+    /// Asks for pages that the sender's storage has lost. The core neither sends nor reads it.
+    FetchPages(PageRange),
+    /// The answer, with all pages of `range` or none. Only the digest of their generation proves them.
+    Pages {
+        range: PageRange,
+        bytes: Arc<Vec<u8>>,
+    },
 }
 
 impl PeerMessage {
@@ -78,7 +86,7 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Batch(_) | Self::Block { .. } | Self::EndOfAnswer(_)
+            Self::Batch(_) | Self::Block { .. } | Self::EndOfAnswer(_) | Self::Pages { .. }
         )
     }
 }

@@ -61,8 +61,8 @@ pub enum Problem {
     )]
     DamagedLog { height: Height },
     #[error(
-        "this node's id log is damaged; it is rebuilt in the background if the node has every block, \
-         and otherwise restore this node from a newer backup before a payment needs the damaged page"
+        "this node's id log or permanent log is damaged, until a peer supplies the pages or the node has \
+         rebuilt them; if that lasts, restore this node from a newer backup"
     )]
     DamagedIdLog,
     #[error(

@@ -5,10 +5,9 @@ use std::time::{Duration, Instant};
 use dimora_storage::Archiver;
 use tokio_util::sync::CancellationToken;
 
-use super::pacing::sleep_until_stop;
+use super::pacing::{IDLE_INTERVAL, sleep_until_stop};
 use crate::monitor::metrics::Metrics;
 
-const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The measurement also finds a hang while no segment is due.
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
 

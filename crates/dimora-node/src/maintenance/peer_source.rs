@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
 
 use super::pacing::STOP_POLL_INTERVAL;
+use super::page_exchange::PageInbox;
 use crate::peers::compute_silence_timeout;
 
 /// The largest block of 13 lanes fits. Later messages of the same request are dropped.
@@ -52,6 +53,7 @@ type FetchedProposal = (Arc<SignedProposal>, Option<Arc<BlockCertificate>>);
 pub struct RepairInbox {
     response: Mutex<Option<Response>>,
     has_changed: Condvar,
+    pub(super) pages: PageInbox,
     /// From each peer's last handshake. A response has at least two of them.
     round_trips: Mutex<HashMap<NodeId, Duration>>,
 }
@@ -70,12 +72,13 @@ impl RepairInbox {
         self.round_trips.lock().insert(peer, round_trip);
     }
 
-    fn get_round_trip(&self, peer: NodeId) -> Duration {
+    pub(super) fn get_round_trip(&self, peer: NodeId) -> Duration {
         (self.round_trips.lock().get(&peer).copied()).unwrap_or_default()
     }
 
     pub fn offer_message(&self, peer: NodeId, message: &PeerMessage, size_bytes: usize) {
-        if !message.is_bulk() {
+        self.pages.offer_message(peer, message);
+        if !message.is_bulk() || matches!(message, PeerMessage::Pages { .. }) {
             return;
         }
         let mut response = self.response.lock();

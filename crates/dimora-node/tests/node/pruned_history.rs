@@ -1,4 +1,4 @@
-//! Statements by date on nodes that have pruned the earlier entries.
+//! Statements by date and repairs on nodes that have pruned the earlier blocks.
 
 use std::os::unix::fs::FileExt as _;
 
@@ -18,6 +18,50 @@ async fn pay(client: &Client, payee: u32) -> Timestamp {
 async fn count_entries_before(client: &Client, time: Timestamp) -> Result<u64, ClientError> {
     let statement = client.open_statement(Currency::EUR).await?;
     statement.count_entries_before(time).await
+}
+
+/// The peers have pruned the blocks, and have written no checkpoint with the last pages.
+#[tokio::test]
+async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
+    let mut cluster = Cluster::start_with(|_, config, _| {
+        config.storage.segment_bytes = 4000;
+        config.storage.checkpoint_block_count = 4;
+        config.retention = Retention::Prune {
+            local_segment_count: 1,
+        };
+    })
+    .await;
+    let payer = cluster.create_client(1);
+    for index in 0..4 {
+        wait_until("the node has pruned", async || {
+            pay(&payer, 2).await;
+            read_metric(&cluster, index, "dimora_oldest_block_height").await > 1.0
+        })
+        .await;
+    }
+    (0..4).for_each(|index| cluster.stop_node(index));
+    (0..4).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_ready().await;
+    let mut transfers: Vec<_> = (0..500).map(|_| create_transfer(2, 1)).collect();
+    (transfers.iter_mut()).for_each(|it| it.repeat_checks.is_undated = true);
+    payer.send_transfers(transfers).await.unwrap();
+    let height = payer.get_accounts().await.unwrap().height();
+    wait_until("node 1 has executed them", async || {
+        cluster.get_node(1).get_status().get_final_height() >= height
+    })
+    .await;
+    cluster.stop_node(1);
+    let path = cluster.build_config(1).data_directory;
+    let page_paths = ["ids", "permanent"].map(|it| path.join(format!("{it}-000000000000.pages")));
+    (page_paths.iter()).for_each(|path| std::fs::remove_file(path).unwrap());
+    cluster.start_node(1);
+    wait_until("node 1 executes again", async || {
+        page_paths.iter().all(|path| path.exists())
+            && cluster.get_node(1).get_status().get_final_height() > height + 2
+    })
+    .await;
+    cluster.stop_node(3);
+    pay(&payer, 2).await;
 }
 
 #[tokio::test]

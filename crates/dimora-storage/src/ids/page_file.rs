@@ -6,11 +6,11 @@
 use std::ops::Range;
 
 use dimora_ledger::{Generation, ID_PAGE_BYTES, hash_id_page};
-use dimora_types::Digest;
+use dimora_types::{Digest, IdLogKind};
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
-use crate::layout::IdLogKind;
+use crate::layout::get_page_file_names;
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
 const PAGE_RECORD_BYTES: usize = RECORD_HEADER_BYTES + ID_PAGE_BYTES;
@@ -34,7 +34,7 @@ impl PageFileId {
     }
 
     pub fn format_name(self) -> String {
-        (self.log.page_file_names()).format_name(self.first_page_number)
+        get_page_file_names(self.log).format_name(self.first_page_number)
     }
 }
 
@@ -42,7 +42,7 @@ impl PageFileId {
 pub(crate) struct PageFile {
     pub file: RecordFile,
     log: IdLogKind,
-    pub(super) pages: Range<u64>,
+    pub pages: Range<u64>,
     digest: Digest,
 }
 
@@ -58,12 +58,8 @@ impl PageFile {
 
     /// Opens the file of the same generation in `directory`.
     pub fn open_copy(&self, directory: &DataDirectory) -> Result<Self> {
-        let file = directory.open_file(&self.file.name)?;
-        Self {
-            file,
-            ..self.clone()
-        }
-        .check_size()
+        self.with_file(directory.open_file(&self.file.name)?)
+            .check_size()
     }
 
     fn check_size(self) -> Result<Self> {
@@ -74,7 +70,16 @@ impl PageFile {
         Ok(self)
     }
 
-    pub(super) fn new(file: RecordFile, log: IdLogKind, generation: &Generation) -> Self {
+    /// Returns the generation of this file in `file`, whose pages are yet to be written.
+    pub fn with_file(&self, file: RecordFile) -> Self {
+        Self {
+            file,
+            ..self.clone()
+        }
+    }
+
+    /// It checks neither the size nor the content of `file`.
+    pub fn new(file: RecordFile, log: IdLogKind, generation: &Generation) -> Self {
         Self {
             file,
             log,
@@ -90,13 +95,10 @@ impl PageFile {
         }
     }
 
-    /// Repairs the file in `directory` from `source`, which is the same generation from another execution.
+    /// Repairs the file in `directory` from `source`, which is the same generation from another execution or a peer.
     /// It opens the file again, since a sync through this handle could take an error meant for the executor.
     pub fn repair_file(&self, directory: &DataDirectory, source: &Self) -> Result<()> {
-        let copy = Self {
-            file: directory.repair_header(&self.file)?,
-            ..self.clone()
-        };
+        let copy = self.with_file(directory.repair_header(&self.file)?);
         copy.repair_pages(source)?;
         copy.verify_digest()
     }
@@ -126,7 +128,7 @@ impl PageFile {
     }
 
     /// Writes the whole pages in `bytes`, of which the first has `first_number`.
-    pub(super) fn write_pages(&self, first_number: u64, bytes: &[u8]) -> Result<()> {
+    pub fn write_pages(&self, first_number: u64, bytes: &[u8]) -> Result<()> {
         let (mut offset, mut buffer) = (self.get_offset(first_number), Vec::new());
         for chunk in bytes.chunks(CHUNK_PAGE_COUNT * ID_PAGE_BYTES) {
             buffer.clear();
@@ -158,6 +160,16 @@ impl PageFile {
             }
         }
         Ok(())
+    }
+
+    /// Returns the content of the pages in `numbers`.
+    pub fn read_content(&self, numbers: Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.read_pages(numbers, |_, page| {
+            bytes.extend_from_slice(page);
+            Ok(())
+        })?;
+        Ok(bytes)
     }
 
     /// Checks all pages against the generation's digest, which the state hash covers.

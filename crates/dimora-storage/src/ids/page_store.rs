@@ -6,11 +6,12 @@ use std::sync::Arc;
 use dimora_ledger::{
     Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page,
 };
+use dimora_types::IdLogKind;
 
 use super::page_file::{PageFile, PageFileId};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
-use crate::layout::IdLogKind;
+use crate::layout::get_page_file_names;
 
 /// Consecutive pages, of which the last may be incomplete.
 #[derive(Default)]
@@ -85,7 +86,7 @@ impl PageStore {
         match self.find_file(number) {
             Some(pages) => pages.file.report_damage(pages.get_offset(number)),
             None => StorageError::Damaged {
-                file: self.log.page_file_names().format_name(number),
+                file: get_page_file_names(self.log).format_name(number),
                 offset: 0,
             },
         }
@@ -231,7 +232,7 @@ fn remove_other_files(
     log: IdLogKind,
     kept_files: &[PageFile],
 ) -> Result<()> {
-    let names = log.page_file_names();
+    let names = get_page_file_names(log);
     let numbers = directory.list_numbers(names)?.into_iter();
     numbers
         .filter(|number| !kept_files.iter().any(|it| it.pages.start == *number))

@@ -1,15 +1,16 @@
 //! Opens the id index, and indexes the pages that its runs do not cover.
 
 use dimora_ledger::{IdLog, Ledger};
+use dimora_types::IdLogKind;
 
 use super::lookahead::Lookahead;
 use super::memtable::Memtable;
 use super::page_store::PageStore;
 use super::prepared::PreparedBlock;
 use super::{IdCheckpoint, IdIndex};
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::index::{IndexContext, KeyHasher, Run, RunSet, remove_runs};
-use crate::layout::IdLogKind;
+use crate::layout::get_run_names;
 use crate::options::StoreOptions;
 
 pub(crate) fn get_id_log(ledger: &Ledger, log: IdLogKind) -> &IdLog {
@@ -30,21 +31,17 @@ impl IdIndex {
         mut checkpoint: IdCheckpoint,
         ledger: &Ledger,
     ) -> Result<Self> {
-        context.directory = context.directory.with_run_names(log.run_names());
+        context.directory = context.directory.with_run_names(get_run_names(log));
         let directory = context.directory.clone();
-        let mut unlisted_numbers = directory.list_numbers(log.run_names())?;
+        let mut unlisted_numbers = directory.list_numbers(get_run_names(log))?;
         unlisted_numbers.retain(|number| checkpoint.runs.iter().all(|run| run.number != *number));
         remove_runs(&directory, &unlisted_numbers)?;
         let id_log = get_id_log(ledger, log);
         let pages = PageStore::open(&directory, log, id_log)?;
         let is_new = checkpoint.runs.is_empty();
-        let check_cancellation = || match (options.is_cancelled)() {
-            true => Err(StorageError::Cancelled),
-            false => Ok(()),
-        };
         if is_new {
             for file in pages.files() {
-                check_cancellation()?;
+                options.check_cancellation()?;
                 file.verify_digest()?;
             }
             checkpoint = IdCheckpoint {
@@ -73,7 +70,7 @@ impl IdIndex {
             last_lookup: None,
         };
         let index_page = |number, page: &[u8], index: &mut Self| {
-            check_cancellation()?;
+            options.check_cancellation()?;
             // After a normal restart the pages fit in one memtable, and opening writes nothing.
             if (is_new && index.is_memtable_due(number)) || !index.active.can_address_page(number) {
                 index.write_memtable(number)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::IndexContext;
-use super::run::{READ_BUCKET_COUNT, Run, RunDescriptor};
+use super::run::{READ_BUCKET_COUNT, Run, RunDescriptor, remove_runs};
 use super::run_writer::RunWriter;
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
@@ -226,6 +226,20 @@ impl RunSet {
         let numbers = replaced.runs.iter().map(|run| run.descriptor.number);
         self.obsolete_numbers.extend(numbers);
         self.obsolete_numbers.append(&mut replaced.obsolete_numbers);
+    }
+
+    /// Removes the files of all runs, which no checkpoint may list.
+    pub fn remove_files(&mut self) -> Result<()> {
+        for slot in &mut self.merge_slots {
+            if let Some((_, job)) = slot.running.take() {
+                self.is_cancelled.store(true, Ordering::Relaxed);
+                let output = job.wait_for_result().ok();
+                (self.obsolete_numbers).extend(output.map(|run| run.descriptor.number));
+            }
+        }
+        let mut numbers = self.take_obsolete_numbers();
+        numbers.extend(self.runs.iter().map(|run| run.descriptor.number));
+        remove_runs(&self.context.directory, &numbers)
     }
 
     pub fn take_obsolete_numbers(&mut self) -> Vec<u64> {

@@ -46,8 +46,9 @@ impl HistoryRebuilder {
             None => return Ok(false),
         };
         let height = rebuild.height();
-        if !self.is_block_available(height + 1) {
-            rebuild.remove_files()?;
+        // A peer may have supplied the damaged pages, or a read error may have passed.
+        if !is_incomplete || !self.is_block_available(height + 1) {
+            rebuild.abandon()?;
             return Ok(false);
         }
         let is_linked = match height + 1 < reader.get_first_height() {
@@ -56,7 +57,7 @@ impl HistoryRebuilder {
         };
         if is_linked == Some(false) {
             tracing::warn!("a peer has supplied forged blocks, so the rebuild starts again");
-            rebuild.remove_files()?;
+            rebuild.abandon()?;
             return Ok(false);
         }
         if is_linked.is_none()
@@ -123,7 +124,7 @@ impl HistoryRebuilder {
         match &result {
             Err(RepairError::Storage(_)) => {}
             Err(RepairError::Chain { cause, .. }) if *cause == ChainError::WrongParent => {
-                rebuild.remove_files()?
+                rebuild.abandon()?
             }
             _ => self.rebuild = Some(rebuild),
         }

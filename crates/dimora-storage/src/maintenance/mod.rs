@@ -8,6 +8,7 @@ mod archiver;
 mod claims;
 mod compactor;
 mod history_rebuilder;
+mod page_repairer;
 mod pruner;
 mod repair_source;
 mod repairer;
@@ -26,8 +27,10 @@ use claims::SegmentClaims;
 use compactor::Compactor;
 use dimora_types::{Committee, Height, PruningPermission, Timestamp};
 use history_rebuilder::HistoryRebuilder;
+pub use page_repairer::DamagedPages;
+use page_repairer::PageRepairer;
 use pruner::Pruner;
-pub use repair_source::{RepairError, RepairSource};
+pub use repair_source::{PageSource, RepairError, RepairSource};
 use repairer::Repairer;
 pub use retention::Retention;
 pub use scrubber::ScrubStep;
@@ -45,6 +48,7 @@ pub struct Maintenance {
     archiver: Option<Archiver>,
     scrubber: Scrubber,
     repairer: Repairer,
+    page_repairer: PageRepairer,
     rebuilder: HistoryRebuilder,
 }
 
@@ -77,6 +81,7 @@ impl Maintenance {
             archiver: Archiver::new(&reader, &claims, unarchived_count),
             scrubber: Scrubber::new(reader.clone(), claims, adopter),
             repairer,
+            page_repairer: PageRepairer::new(reader.clone()),
             rebuilder: HistoryRebuilder::new(reader.clone()),
             reader,
         })
@@ -159,6 +164,22 @@ impl Maintenance {
         (self.repairer).repair_blocks(None, heights.clone(), committee, source)?;
         self.scrubber.return_to_repair(heights.end);
         Ok(())
+    }
+
+    /// Returns a file of the id log or of the permanent log for [`Self::repair_pages`]. If the executor cannot
+    /// open its checkpoint, the first call reads all of them.
+    pub fn find_damaged_pages(&mut self) -> Result<Option<DamagedPages>> {
+        self.page_repairer.find_damaged_pages()
+    }
+
+    /// Returns false, and changes nothing, if `source` lacks a page or supplies a wrong one. The caller may
+    /// then try another source.
+    pub fn repair_pages(
+        &mut self,
+        pages: &DamagedPages,
+        source: &mut dyn PageSource,
+    ) -> Result<bool> {
+        self.page_repairer.repair_pages(pages, source)
     }
 
     /// Does one step of a rebuild if the history, the evidence, the headers or a page file need one, and

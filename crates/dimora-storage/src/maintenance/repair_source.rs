@@ -1,10 +1,10 @@
-//! Where a repair gets its blocks. The source is not trusted, so each block is admitted like a peer's message.
+//! Where a repair gets its blocks and pages. The source is not trusted, so a block is admitted like a peer's message.
 
 use std::sync::Arc;
 
 use dimora_types::{
-    Block, BlockCertificate, ChainError, Committee, Digest, Height, SignedBatch, SignedProposal,
-    admit_block, admit_certificate,
+    Block, BlockCertificate, ChainError, Committee, Digest, Height, PageRange, SignedBatch,
+    SignedProposal, admit_block, admit_certificate,
 };
 
 use crate::error::StorageError;
@@ -18,6 +18,12 @@ pub trait RepairSource {
 
     /// Returns a batch of the block whose proposal was fetched last.
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>>;
+}
+
+/// One peer's pages of the id log and of the permanent log.
+pub trait PageSource {
+    /// Returns `None` if the peer lacks one of them, or does not answer in time.
+    fn fetch_pages(&mut self, range: PageRange) -> Option<Arc<Vec<u8>>>;
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -136,6 +136,13 @@ impl SecondExecution {
         Ok(())
     }
 
+    /// Ends an execution whose history has replaced no other.
+    pub fn abandon(mut self) -> Result<()> {
+        self.executor.wait_for_background_work()?;
+        (self.executor.shared_state().history.lock_entries()).remove_runs()?;
+        self.remove_files()
+    }
+
     pub fn remove_files(self) -> Result<()> {
         drop(self.executor);
         self.directory.remove_all_files()

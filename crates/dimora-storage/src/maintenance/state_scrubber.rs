@@ -60,7 +60,9 @@ impl StateScrubber {
         file.file.release_cache();
         // It is opened again, since a start will need its name and its header too.
         let copy = file.open_copy(&self.reader.log.directory);
-        let is_intact = tolerate_damage(copy.and_then(|it| it.verify_digest()))?.is_some();
+        let copy = tolerate_damage(copy.and_then(|it| it.verify_digest().map(|()| it)))?;
+        // A copy onto the file has another salt, under which the executor can neither read nor append.
+        let is_intact = copy.is_some_and(|it| it.file.salt == file.file.salt);
         let current_files = state.checkpoint.list_page_files();
         if is_intact {
             state.damage.clear_page_file(file.id());

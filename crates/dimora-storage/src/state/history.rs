@@ -169,6 +169,11 @@ impl History {
         self.index.count_entries() < tails.map(|tail| tail.entry_count / CHUNK_ENTRY_COUNT).sum()
     }
 
+    /// For a replacement that is abandoned. Its runs are among those of the history that it was to replace.
+    pub fn remove_runs(&mut self) -> Result<()> {
+        self.index.run_set.remove_files()
+    }
+
     pub fn stop_merges(&mut self) {
         self.index.run_set.stop_merges();
     }

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::Ledger;
-use dimora_types::Block;
+use dimora_types::{Block, IdLogKind};
 
 use crate::error::Result;
 use crate::ids::{FlushedIds, IdCheckpoint, IdFlush, IdIndex, PageFile, get_id_log};
 use crate::index::IndexContext;
-use crate::layout::IdLogKind;
 use crate::options::StoreOptions;
 
 /// One value for each [`IdLogKind`].

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use dimora_types::SignedProposal;
+use dimora_types::{IdLogKind, SignedProposal};
 
 use super::checkpoint::Checkpoint;
 use super::history_checkpoint::HistoryCheckpoint;
@@ -18,7 +18,7 @@ use crate::directory::{DataDirectory, read_either_copy};
 use crate::error::{Result, tolerate_damage};
 use crate::ids::IdCheckpoint;
 use crate::index::RunDescriptor;
-use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, IdLogKind};
+use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, get_run_names};
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
 
 #[derive(BorshDeserialize)]
@@ -109,7 +109,7 @@ pub(super) fn migrate_version_1(directory: &DataDirectory) -> Result<()> {
         return Ok(());
     };
     for run in &history.runs {
-        let name = IdLogKind::Window.run_names().format_name(run.number);
+        let name = get_run_names(IdLogKind::Window).format_name(run.number);
         if directory.contains_file(&name)? {
             directory.rename_file(&name, &HISTORY_RUN_NAMES.format_name(run.number))?;
         }

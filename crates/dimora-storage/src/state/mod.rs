@@ -40,7 +40,9 @@ pub(crate) use id_logs::FlushedLogs;
 use id_logs::PerLog;
 pub(crate) use restore::StateSource;
 pub(crate) use shared::SharedState;
-pub(crate) use stored::{StoredHistory, StoredState, read_checked_ledger, retry_read};
+pub(crate) use stored::{
+    StoredHistory, StoredState, read_checked_ledger, read_stored_ledger, retry_read,
+};
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};

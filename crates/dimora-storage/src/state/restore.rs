@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dimora_types::ClusterFile;
+use dimora_types::{ClusterFile, IdLogKind};
 
 use super::history_recovery::open_shared_state;
 use super::migration::{migrate_version_1, read_checkpoint_or_copy};
@@ -12,7 +12,7 @@ use super::{Checkpoint, SharedState, State};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage};
 use crate::ids::IdCheckpoint;
-use crate::layout::{CHECKPOINT_NAME, COPY_SUFFIX, FileKind, IdLogKind};
+use crate::layout::{CHECKPOINT_NAME, COPY_SUFFIX, FileKind};
 use crate::options::StoreOptions;
 
 /// What opening a state needs.

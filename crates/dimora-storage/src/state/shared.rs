@@ -4,7 +4,7 @@
 //! are rebuilt.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use dimora_types::Height;
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ pub(crate) struct SharedState {
 pub(crate) struct DurableCheckpoint {
     height: AtomicU64,
     page_files: Mutex<Arc<[PageFile]>>,
+    is_requested: AtomicBool,
+    is_unusable: AtomicBool,
 }
 
 impl SharedState {
@@ -53,6 +55,25 @@ impl DurableCheckpoint {
 
     pub fn set_height(&self, height: Height) {
         self.height.store(height, Ordering::Release);
+    }
+
+    /// Asks the executor for a checkpoint after its next block.
+    pub fn request(&self) {
+        self.is_requested.store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_request(&self) -> bool {
+        self.is_requested.load(Ordering::Relaxed)
+            && self.is_requested.swap(false, Ordering::Relaxed)
+    }
+
+    /// Returns true from a failure to open the checkpoint, which the log cannot replace, until a repair.
+    pub fn is_unusable(&self) -> bool {
+        self.is_unusable.load(Ordering::Acquire)
+    }
+
+    pub fn set_unusable(&self, is_unusable: bool) {
+        self.is_unusable.store(is_unusable, Ordering::Release);
     }
 
     /// Returns the files of the id log and of the permanent log, by ascending id.

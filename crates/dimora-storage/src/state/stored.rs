@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_ledger::Ledger;
-use dimora_types::ClusterFile;
+use dimora_types::{ClusterFile, IdLogKind};
 
 use super::Checkpoint;
 use super::history_checkpoint::HistoryCheckpoint;
@@ -12,7 +12,7 @@ use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::ids::{PageFile, get_id_log};
 use crate::index::Run;
-use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, IdLogKind};
+use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, get_run_names};
 use crate::log::LogReader;
 
 /// A checkpoint with its open files, which stay readable if a running node removes them.
@@ -54,6 +54,15 @@ fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkpoint>> {
     read_any_checkpoint(directory).map(Some)
 }
 
+/// Returns `None` if there is no checkpoint. It opens none of the checkpoint's other files.
+pub(crate) fn read_stored_ledger(
+    directory: &DataDirectory,
+    cluster: &ClusterFile,
+) -> Result<Option<Ledger>> {
+    let decode = |checkpoint: Checkpoint| Ledger::decode_snapshot(cluster, &checkpoint.ledger);
+    Ok(read_checkpoint(directory)?.map(decode).transpose()?)
+}
+
 /// Returns the ledger of the checkpoint beside `log`, or else the genesis ledger. Fails if the log's block
 /// or certificate of that height contradicts it, which no crash and no damage can cause.
 pub(crate) fn read_checked_ledger(log: &LogReader, cluster: &ClusterFile) -> Result<Ledger> {
@@ -93,7 +102,7 @@ impl StoredState {
             let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
             let (mut id_runs, mut page_files) = (Vec::new(), Vec::new());
             for log in IdLogKind::ALL {
-                let run_directory = directory.with_run_names(log.run_names());
+                let run_directory = directory.with_run_names(get_run_names(log));
                 let descriptors = checkpoint.ids.get(log).runs.iter();
                 id_runs.extend(descriptors.filter_map(|run| Run::open(&run_directory, *run).ok()));
                 for generation in get_id_log(&ledger, log).list_generations() {
@@ -124,7 +133,7 @@ impl StoredHistory {
     ) -> Result<Option<Self>> {
         retry_read(|| {
             let (checkpoint, run_names) = match read_version_1(directory)? {
-                Some((_, history)) => (history, IdLogKind::Window.run_names()),
+                Some((_, history)) => (history, get_run_names(IdLogKind::Window)),
                 None if !directory.contains_value(HISTORY_NAME)? => return Ok(None),
                 None => (
                     directory.read_value_or_copy(HISTORY_NAME)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Block, ClusterFile, Outcome, Timestamp, Transfer, TransferKey, convert_to_ms, decode,
+    Block, ClusterFile, IdLogKind, Outcome, Timestamp, Transfer, TransferKey, convert_to_ms, decode,
 };
 
 use super::VerifyError;
@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::executed_block::ExecutedBlock;
 use crate::ids::encode_id_key;
 use crate::index::{Index, IndexContext, IndexPolicy, KeyHasher, remove_runs};
-use crate::layout::IdLogKind;
+use crate::layout::get_run_names;
 use crate::options::StoreOptions;
 
 const FLUSH_ID_COUNT: u64 = 800_000;
@@ -40,7 +40,7 @@ impl UniqueIdChecker {
     ) -> Result<Self> {
         let open = |log: IdLogKind, retention| {
             ExecutedKeys::open(
-                directory.with_run_names(log.run_names()),
+                directory.with_run_names(get_run_names(log)),
                 retention,
                 options,
             )

@@ -22,6 +22,7 @@ mod known_issues;
 mod maintenance;
 mod mutation;
 mod owner_key;
+mod page_repair;
 mod permanent_log;
 mod pruned_rebuild;
 mod request_index;

@@ -173,7 +173,7 @@ fn pruning_keeps_the_blocks_that_a_restart_replays() {
 }
 
 #[test]
-fn a_pruned_store_stops_when_its_id_log_is_damaged() {
+fn a_pruned_store_executes_nothing_while_its_id_log_is_damaged() {
     let (script, disk) = (Script::generate(60, 40, 3600), SimulatedDisk::default());
     let options = StoreOptions {
         id_filter_bytes: 0,
@@ -196,7 +196,7 @@ fn a_pruned_store_stops_when_its_id_log_is_damaged() {
         script.execute_block(&mut store, height)
     });
     assert!(
-        matches!(result, Err(StorageError::IncompleteLog(1))),
+        matches!(result, Err(StorageError::AwaitingRepair(1))),
         "{result:?}"
     );
 }

@@ -24,13 +24,13 @@ pub fn create_script() -> Script {
     Script::generate_undated(LAST_HEIGHT, 20)
 }
 
-fn write_disk(script: &Script) -> SimulatedDisk {
+pub fn write_disk(script: &Script) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     script.write_certified_blocks(&disk, STORED_HEIGHT);
     disk
 }
 
-fn write_pruned_disk(script: &Script) -> SimulatedDisk {
+pub fn write_pruned_disk(script: &Script) -> SimulatedDisk {
     let disk = write_disk(script);
     prune_store(&script.open_store(&disk).unwrap().reader, 2);
     disk
@@ -44,7 +44,7 @@ fn list_runs(disk: &dyn Disk, prefix: &str) -> Vec<String> {
 }
 
 /// A start verifies no file, so that a lookup meets the damage.
-fn open_unverified(script: &Script, disk: &SimulatedDisk) -> Store {
+pub fn open_unverified(script: &Script, disk: &SimulatedDisk) -> Store {
     let options = StoreOptions {
         startup_verification_bytes: 0,
         id_filter_bytes: 0,

@@ -1,0 +1,211 @@
+//! The maintenance thread's tasks: pruning, the scrub and its repairs, the history's rebuild, and the
+//! disk space warning. Each does one step and says when its next is due.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_storage::{LOW_SPACE_PERCENT, Maintenance, Reader, ScrubStep, StorageError};
+use tokio_util::sync::CancellationToken;
+
+use super::pacing::{IDLE_INTERVAL, STOP_POLL_INTERVAL};
+use super::peer_repairs::PeerRepairs;
+use crate::context::Context;
+
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const EVIDENCE_REREAD_INTERVAL: Duration = Duration::from_secs(30);
+/// How long the history's rebuild works before the other tasks run.
+const REBUILD_TIME_SLICE: Duration = Duration::from_millis(200);
+/// A search or a repair of pages that has failed is followed by this many times its duration.
+const PAGE_RETRY_FACTOR: u32 = 4;
+
+/// The delay after a scrub pass. It is the shorter one while damage remains, doubling each time.
+const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
+const MAX_PASS_DELAY: Duration = Duration::from_secs(3600);
+
+pub(super) struct MaintenanceTasks {
+    context: Arc<Context>,
+    maintenance: Maintenance,
+    repairs: PeerRepairs,
+    reader: Reader,
+    scrub_bytes_per_s: f64,
+    unrepaired_count: i64,
+    retry_delay: Duration,
+}
+
+/// Does one step of work and returns the time until the next.
+type Task = fn(&mut MaintenanceTasks) -> Result<Duration, StorageError>;
+
+const SCRUB_TASK_INDEX: usize = 2;
+
+impl MaintenanceTasks {
+    pub fn new(
+        context: Arc<Context>,
+        maintenance: Maintenance,
+        repairs: PeerRepairs,
+        reader: Reader,
+        scrub_bytes_per_s: f64,
+    ) -> Self {
+        Self {
+            context,
+            maintenance,
+            repairs,
+            reader,
+            scrub_bytes_per_s,
+            unrepaired_count: 0,
+            retry_delay: MIN_PASS_DELAY,
+        }
+    }
+
+    pub fn run_tasks(mut self, stop_signal: &CancellationToken) {
+        let tasks: [Task; 8] = [
+            Self::check_space,
+            Self::apply_retention,
+            Self::scrub_segment,
+            Self::repair_pages,
+            Self::repair_awaited_block,
+            Self::rebuild_history,
+            Self::execute_pruned_blocks,
+            Self::reread_evidence,
+        ];
+        let mut schedule = tasks.map(|task| (task, Instant::now()));
+        let mut damage_count = 0;
+        while !stop_signal.is_cancelled() {
+            // The archiver waits for the repair of a segment that it cannot read.
+            if std::mem::replace(&mut damage_count, self.reader.get_damage_count()) < damage_count {
+                schedule[SCRUB_TASK_INDEX].1 = Instant::now();
+            }
+            for (task, due_at) in schedule
+                .iter_mut()
+                .filter(|entry| entry.1 <= Instant::now())
+            {
+                let delay = task(&mut self).unwrap_or_else(|error| {
+                    tracing::warn!(%error, "storage maintenance failed and will be retried");
+                    IDLE_INTERVAL
+                });
+                *due_at = Instant::now() + delay;
+            }
+            std::thread::sleep(STOP_POLL_INTERVAL);
+        }
+    }
+
+    fn check_space(&mut self) -> Result<Duration, StorageError> {
+        let Some(space) = self.maintenance.get_disk_space()? else {
+            return Ok(SPACE_CHECK_INTERVAL);
+        };
+        let metrics = &self.context.metrics;
+        metrics
+            .disk_available_bytes
+            .set(space.available_bytes as i64);
+        metrics.disk_size_bytes.set(space.total_bytes as i64);
+        if space.available_bytes < space.total_bytes / 100 * LOW_SPACE_PERCENT {
+            tracing::warn!(
+                available_gib = space.available_bytes >> 30,
+                total_gib = space.total_bytes >> 30,
+                "the data disk is nearly full, and the node stops when it is: add space, or set \
+                 storage.archive_directory"
+            );
+        }
+        Ok(SPACE_CHECK_INTERVAL)
+    }
+
+    fn reread_evidence(&mut self) -> Result<Duration, StorageError> {
+        self.maintenance.reread_evidence();
+        Ok(EVIDENCE_REREAD_INTERVAL)
+    }
+
+    fn apply_retention(&mut self) -> Result<Duration, StorageError> {
+        self.maintenance.read_backup_time()?;
+        let permission = *self.context.pruning_permission.read();
+        self.maintenance.set_pruning_permission(permission);
+        let has_moved = self.maintenance.process_sealed_segments()?;
+        Ok(if has_moved {
+            Duration::ZERO
+        } else {
+            IDLE_INTERVAL
+        })
+    }
+
+    fn repair_awaited_block(&mut self) -> Result<Duration, StorageError> {
+        if !self.maintenance.prioritize_awaited_block() {
+            return Ok(IDLE_INTERVAL);
+        }
+        let result = self.repair_next_segment();
+        self.maintenance.resume_pass();
+        result
+    }
+
+    fn repair_next_segment(&mut self) -> Result<Duration, StorageError> {
+        if let ScrubStep::Damaged(heights) = self.run_scrub_step()? {
+            if self
+                .repairs
+                .repair_blocks(&mut self.maintenance, heights.clone())?
+            {
+                return Ok(Duration::ZERO);
+            }
+            tracing::warn!(
+                ?heights,
+                "execution or a query waits for these blocks; if no node has them, restore a backup"
+            );
+        }
+        Ok(IDLE_INTERVAL)
+    }
+
+    fn rebuild_history(&mut self) -> Result<Duration, StorageError> {
+        let start = Instant::now();
+        while self.maintenance.rebuild_history()? {
+            if start.elapsed() >= REBUILD_TIME_SLICE {
+                return Ok(Duration::ZERO);
+            }
+        }
+        Ok(IDLE_INTERVAL)
+    }
+
+    fn execute_pruned_blocks(&mut self) -> Result<Duration, StorageError> {
+        self.repairs.execute_pruned_blocks(&mut self.maintenance)
+    }
+
+    fn repair_pages(&mut self) -> Result<Duration, StorageError> {
+        let start = Instant::now();
+        if let Some(pages) = self.maintenance.find_damaged_pages()?
+            && self.repairs.repair_pages(&mut self.maintenance, &pages)?
+        {
+            return Ok(Duration::ZERO);
+        }
+        Ok(IDLE_INTERVAL.max(start.elapsed() * PAGE_RETRY_FACTOR))
+    }
+
+    fn run_scrub_step(&mut self) -> Result<ScrubStep, StorageError> {
+        let committee = self.context.current_nodes.borrow().committee().clone();
+        self.maintenance.set_committee(committee);
+        self.maintenance.scrub_next_segment()
+    }
+
+    fn scrub_segment(&mut self) -> Result<Duration, StorageError> {
+        let result = self.run_scrub_step();
+        // The pass goes on behind a segment that it cannot open.
+        match result.inspect_err(|_| self.unrepaired_count += 1)? {
+            ScrubStep::Intact { size_bytes } => Ok(Duration::from_secs_f64(
+                size_bytes as f64 / self.scrub_bytes_per_s,
+            )),
+            ScrubStep::Damaged(heights) => {
+                let result = self.repairs.repair_blocks(&mut self.maintenance, heights);
+                self.unrepaired_count += i64::from(!matches!(result, Ok(true)));
+                result.map(|_| Duration::ZERO)
+            }
+            ScrubStep::AwaitingSeal => Ok(MIN_PASS_DELAY),
+            ScrubStep::PassComplete => {
+                // A repair that a query has started may have failed outside the pass.
+                let unrepaired_count = std::mem::take(&mut self.unrepaired_count)
+                    .max(self.reader.get_damaged_height().is_some().into());
+                self.context.metrics.damaged_segments.set(unrepaired_count);
+                if unrepaired_count == 0 && !self.reader.has_history_read_error() {
+                    self.retry_delay = MIN_PASS_DELAY;
+                    self.repairs.reset_timeouts();
+                    return Ok(MAX_PASS_DELAY);
+                }
+                self.retry_delay = MAX_PASS_DELAY.min(2 * self.retry_delay);
+                Ok(self.retry_delay)
+            }
+        }
+    }
+}
