@@ -209,8 +209,6 @@ pub enum Problem {
         payee.as_str()
     )]
     OtherPayeeReading { repair: String, payee: Label },
-    #[error("a row has at most {max_count} cells of several lines")]
-    TooManyMultilineCells { max_count: usize },
     #[error("it is a totals row, and no transfer; delete it, or move it above the header")]
     TotalsRow,
     #[error(

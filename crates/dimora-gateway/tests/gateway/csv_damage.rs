@@ -341,6 +341,7 @@ fn stray_quotes_around_a_short_row_with_a_member_id_are_refused() {
         "id,payee,amount,reference,note\nA1,2,10.00,Rent,\"Smith\nB1,3,9000,27\"\n",
         "id,payee,amount,reference,note\nA1,b,10.00,\"Smith\nB1,3,9000.00,27\"\n",
         "id,payee,amount,reference,note,currency\nA1,b,10.00,\"Smith\nB1,c,9000.00,27\"\n",
+        "id,payee,amount,currency,reference,note,tags\nA1,b,10.00,,,\"PO 7\nB1,c\",9000.00\n",
     ] {
         let error = import_in_euros(input).unwrap_err();
         assert!(error.contains("quote"), "{input}: {error}");
@@ -394,15 +395,4 @@ fn quoted_line_that_resembles_a_transfer_is_accepted() {
     for line in ["B1,c,62704", "B1, b, 62704", "B1, c, 9000.00"] {
         assert!(import(line).unwrap_err().contains("quote"), "{line}");
     }
-}
-
-#[test]
-fn row_with_too_many_cells_of_several_lines_is_refused() {
-    let build = |count| {
-        let columns = ",note".repeat(count);
-        let cells = ",\"a\nb\"".repeat(count);
-        format!("id,payee,amount,currency{columns}\nA,b,7.00,EUR{cells}\n")
-    };
-    assert_eq!(import_file(build(64)).len(), 1);
-    assert_refused(build(65), "at most 64 cells of several lines");
 }

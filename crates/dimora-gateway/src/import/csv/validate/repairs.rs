@@ -91,7 +91,6 @@ impl<'a> ParsedRow<'a> {
         let (row, header) = (self.row, self.header);
         let first = (self.verified_count..end).rfind(|&index| {
             header.columns[index].kind.is_free_text()
-                && !row.get_cell(index).is_empty()
                 && !(index..=index + shift).any(|it| row.is_quoted(it))
         })?;
         let get_cell = |index| row.get_cell(if index > first { index + shift } else { index });
