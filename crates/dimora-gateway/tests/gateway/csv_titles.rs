@@ -1,6 +1,8 @@
 //! A title that states a scale, another currency or a later date refuses its file.
 
 use dimora_gateway::import::ImportOptions;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use crate::support::*;
 
@@ -111,6 +113,7 @@ fn title_with_numbers_that_resemble_a_short_date_is_accepted() {
     }
     for title in [
         "Value date,15 Jun YY",
+        "Payment run 15 Jun 'YY",
         "Execution,15-06-YY",
         "Payment run 15.06.YY",
         "Payment run 15-Jun-YY",
@@ -128,6 +131,7 @@ fn title_with_a_scale_beside_its_currency_is_refused() {
         "Amounts in M EUR for May",
         "Payroll (€ k) for May",
         "Payroll EUR (M)",
+        "Payroll M (EUR)",
         "Amounts in €bn",
     ] {
         assert_refused(build_titled_file(title), "a title is not obeyed");
@@ -214,6 +218,7 @@ fn unit_that_is_no_currency_is_recognised_by_its_position() {
         "Amount (Rs.) in Lakh",
         "Payroll (₹ in crore)",
         "Figures in Billions",
+        "Currency: GBX",
         "Values in lakhs of rupees",
         "Montants en milliards",
         "Amounts in paise unless stated otherwise",
@@ -259,5 +264,23 @@ fn fields_instruct_text_does_not_and_stated_totals_bind() {
     ] {
         let error = import(title, "").unwrap_err();
         assert!(error.contains("the total of the rows is"), "{error}");
+    }
+}
+
+/// The parts of generated titles, separated by `|`.
+const TITLE_PARTS: &str = "Total|Total amount|Number of payments|in|Amounts|Currency|EUR|€|kr.|lakhs|\
+    Feb|März|年|period|7|15|000|2027|7.00|1,250|99999999999999999999999999999999999999999| | |,|,|:|-|(|)|.|\u{a0}";
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(3000) })]
+
+    #[test]
+    fn any_title_refuses_its_file_or_changes_no_payment(
+        parts in prop::collection::vec(prop::sample::select(Vec::from_iter(TITLE_PARTS.split('|'))), 1..10),
+    ) {
+        let table = "id,payee,amount\nA,b,7.00\n";
+        if let Ok(actual) = import_in_euros(&format!("{}\n{table}", parts.concat())) {
+            prop_assert_eq!(actual, import_in_euros(table).unwrap());
+        }
     }
 }

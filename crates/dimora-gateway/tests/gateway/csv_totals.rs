@@ -195,6 +195,7 @@ fn total_whose_label_has_a_number_or_a_dash_is_accepted() {
         "Total amount (2 payments),30.00",
         "Total amount (1 payment)",
         "Total amount -30.00",
+        "Total amount: 30 k",
         "Total amount: - 30.00",
     ] {
         assert!(import(title).is_err(), "{title}");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use dimora_types::{Currency, Label};
 
-use super::stated_totals::{StatedTotal, TotalKind};
+use super::numbers::{StatedTotal, TotalKind};
 use super::total_labels::LabelKind;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::instruction::Instruction;

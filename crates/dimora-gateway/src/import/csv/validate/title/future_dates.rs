@@ -31,7 +31,7 @@ static WORDED_DATES: LazyLock<[Regex; 4]> = LazyLock::new(|| {
 });
 /// A word that may be a date in one of the formats of a date column.
 static NUMERIC_DATE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"[^ :=;|()\[\]'"]*[0-9][^ :=;|()\[\]'"]*"#).expect("the pattern is valid")
+    Regex::new(r"[^ :=;|()\[\]]*[0-9][^ :=;|()\[\]]*").expect("the pattern is valid")
 });
 
 struct TitleDate {
@@ -41,6 +41,7 @@ struct TitleDate {
 
 /// `title` is the text of a whole row.
 pub fn has_future_date(title: &str, now: Timestamp) -> bool {
+    let title = title.replace(['\'', '’', '"'], " ");
     let title = title.split_whitespace().collect::<Vec<_>>().join(" ");
     let mut dates = list_numeric_dates(&title, now);
     dates.extend(list_worded_dates(&title, convert_to_date(now)));

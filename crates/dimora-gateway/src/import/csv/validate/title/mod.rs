@@ -3,6 +3,7 @@
 
 mod control_totals;
 mod future_dates;
+mod numbers;
 mod scales;
 mod stated_totals;
 mod tokens;
@@ -13,8 +14,8 @@ use dimora_types::Timestamp;
 
 use self::control_totals::ControlTotals;
 use self::future_dates::has_future_date;
-use self::scales::{has_known_scale, has_unknown_unit};
-use self::stated_totals::{StatedTotal, TitleNumbers, TotalKind};
+use self::numbers::{StatedTotal, TitleNumbers, TotalKind};
+use self::scales::{has_known_scale, has_unknown_code, has_unknown_unit};
 use self::tokens::{list_values, split_tokens};
 use self::total_labels::{LabelKind, contains_total_word};
 pub use self::values::states_other_currency;
@@ -148,7 +149,11 @@ fn read_total_row(row: &Row<'_>, header: &Header) -> Option<StatedTotal> {
 
 /// Refuses a title by which the amounts below it are not in major units.
 pub fn check_scale(row: &Row<'_>, delimiter: u8) -> Result<(), Problem> {
-    if row.iter_cells().any(has_known_scale) || has_unknown_unit(&split_tokens(row, delimiter)) {
+    let tokens = split_tokens(row, delimiter);
+    if row.iter_cells().any(has_known_scale)
+        || has_unknown_unit(&tokens)
+        || has_unknown_code(&tokens)
+    {
         return Err(Problem::ScaleInTitle(join_cells(row, delimiter)));
     }
     Ok(())

@@ -46,6 +46,16 @@ pub fn has_unknown_unit(tokens: &[Token<'_>]) -> bool {
     })
 }
 
+/// Finds a code that is no ISO 4217 code after a label such as `Currency`, as `GBX` for pence.
+pub fn has_unknown_code(tokens: &[Token<'_>]) -> bool {
+    tokens.windows(2).any(|pair| {
+        matches!(pair[1].text.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z', _])
+            && pair[1].kind == TokenKind::Word
+            && pair[1].starts_field
+            && classify_column(pair[0].text) == ColumnKind::Currency
+    })
+}
+
 /// Returns true if `subject` ends in the name of the amount's column, or is only a currency.
 fn names_amounts(subject: &[Token<'_>]) -> bool {
     let last_word = subject.iter().rfind(|token| token.kind != TokenKind::Unit);
@@ -143,8 +153,12 @@ fn has_scaled_currency(title: &str) -> bool {
                 && (is_last || follows_preposition || word.contains(char::is_lowercase))
         };
         let [first, second] = [pair[0], pair[1].trim_end_matches('.')];
-        // So can one before a bracket, as in `Prepared by M (EUR)`.
-        let is_initial = first == "M" && !follows_preposition && title.contains(" M (");
+        // So can one between a short word and a bracket, as in `Prepared by M (EUR)`.
+        let is_initial = first == "M"
+            && !follows_preposition
+            && index > 0
+            && words[index - 1].len() <= 3
+            && title.contains(" M (");
         (is_currency(first) && is_factor(second))
             || (is_factor(first) && is_currency(second) && !is_initial)
     };
