@@ -248,3 +248,20 @@ fn guards_never_change() {
         "a616939e907145efccf256b98dda37716ed3f13adb2a9dce3ca925c184dd19ed"
     );
 }
+
+/// A guard for one of these would also refuse ordinary series; see `journal/id-guards.md`.
+#[test]
+#[should_panic(expected = "4 rewrites were missed")]
+fn rewrite_that_changes_the_value_and_keeps_the_form_is_a_repeat() {
+    let rewrites = [
+        ("1/8/2027", "08/01/2027"),
+        ("JAN-1", "46388"),
+        ("1 2/6", "1 1/3"),
+        ("0E5", "0"),
+    ];
+    let missed = rewrites
+        .iter()
+        .filter(|(original, saved)| !is_repeat(original, saved));
+    let count = missed.count();
+    assert!(count == 0, "{count} rewrites were missed");
+}
