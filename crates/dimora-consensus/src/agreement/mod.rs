@@ -15,6 +15,7 @@ mod tests;
 mod time;
 mod view_change;
 mod view_change_relay;
+mod views;
 mod voting;
 
 use std::sync::Arc;
