@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use dimora_service::BankLimits;
 use dimora_storage::{Retention, StoreOptions};
 use dimora_types::{ClusterFile, NodeId, SecretKey, Submitter};
 use serde::{Deserialize, Serialize};
@@ -108,31 +109,4 @@ pub enum LogFormat {
     Text,
     /// One JSON object per line.
     Json,
-}
-
-/// What one bank may ask of this node. Each rate allows a burst of one second's worth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct BankLimits {
-    /// Signed requests that carry transfers, whatever their number of transfers.
-    pub writes_per_s: NonZeroU32,
-    /// Signed requests without transfers, most of which are ordered reads.
-    pub reads_per_s: NonZeroU32,
-    /// Unordered queries: status, history pages and evidence.
-    pub queries_per_s: NonZeroU32,
-    /// A further connection closes the bank's oldest one.
-    pub connection_count: NonZeroU32,
-}
-
-impl Default for BankLimits {
-    fn default() -> Self {
-        const {
-            Self {
-                writes_per_s: NonZeroU32::new(50_000).unwrap(),
-                reads_per_s: NonZeroU32::new(5_000).unwrap(),
-                queries_per_s: NonZeroU32::new(200).unwrap(),
-                connection_count: NonZeroU32::new(32).unwrap(),
-            }
-        }
-    }
 }

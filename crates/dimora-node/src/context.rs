@@ -8,7 +8,7 @@ use dimora_consensus::Input;
 use dimora_transport::Endpoint;
 use dimora_types::{
     ClusterFile, Directory, Height, NodeId, NodeSpec, PruningPermission, PublicKey, Refusal,
-    ReplicaStatus, Role,
+    ReplicaStatus,
 };
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
@@ -126,8 +126,7 @@ impl Context {
 
     /// Returns the reason why the node cannot order a request now, if there is one.
     pub fn check_availability(&self) -> Result<(), Refusal> {
-        let status = self.status.borrow();
-        check_availability(status.role, status.voting_node_count, status.quorum)
+        dimora_service::check_availability(&self.status.borrow())
     }
 
     /// Refuses for the time being if `directory` may lack a change of a member's key. Such a node
@@ -164,19 +163,5 @@ pub fn merge_nodes(
             Err(NodeError::UnprovenKey)
         }
         key => Err(NodeError::KeyReplaced(key)),
-    }
-}
-
-/// A node without a quorum says so whatever its role, since that is what the bank can act on.
-pub fn check_availability(role: Role, voting_node_count: u32, quorum: u32) -> Result<(), Refusal> {
-    if voting_node_count < quorum {
-        Err(Refusal::NoQuorum {
-            voting_node_count,
-            quorum,
-        })
-    } else if role != Role::Voting {
-        Err(Refusal::NotReady)
-    } else {
-        Ok(())
     }
 }

@@ -10,8 +10,9 @@
 //! | `execute` | the ledger and its indexes |
 //! | `maintain` | archiving, pruning, the scrub and its repairs |
 //!
-//! A transfer passes through `banks::session`, `pipeline::verifier`, `pipeline::driver`,
-//! `pipeline::committer`, `pipeline::executor` and `banks::receipts`, in that order.
+//! A transfer passes through `banks::session`, `banks::shards`, `pipeline::verifier`,
+//! `pipeline::driver`, `pipeline::committer`, `pipeline::executor` and `banks::receipts`, in that
+//! order.
 
 mod banks;
 mod config;
@@ -34,7 +35,6 @@ mod process;
 mod socket;
 mod socket_budget;
 mod takeover;
-mod token_bucket;
 mod updates;
 
 pub use config::{BankLimits, LogFormat, NodeConfig};

@@ -12,7 +12,7 @@ use dimora_transport::{Acceptor, Dialer};
 use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
 
-use crate::banks::BankService;
+use crate::banks::{BankService, ReceiptDispatcher, Shards};
 use crate::config::NodeConfig;
 use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
@@ -25,7 +25,9 @@ use crate::listener::{BoundSocket, Listener};
 use crate::maintenance::spawn_maintenance;
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
-use crate::pipeline::{Clock, Driver, Verifier, spawn_committer, spawn_executor};
+use crate::pipeline::{
+    Clock, Driver, VerificationQueue, Verifier, spawn_committer, spawn_executor,
+};
 use crate::updates::{KnownUpdates, UpdateService, load_updates};
 
 /// A running node. It owns its threads, and dropping it stops them.
@@ -148,12 +150,18 @@ impl Node {
         let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
         let bank_runtime = threads.spawn_runtime("banks", 2 * config.wake_interval, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));
-        let verifier = Verifier::spawn(&mut threads, &context, &config)?;
         let executor = spawn_executor(&mut threads, &context, store.executor, ledger_marker)?;
+        let queue = Arc::new(VerificationQueue::new(
+            cluster.committee().node_count(),
+            config.verify_interval,
+            context.metrics.queue_delays.admission_ms.clone(),
+        ));
+        let shards = Shards::new(&context, &config, queue.clone());
+        let verifier = Verifier::spawn(&mut threads, &context, &config, queue, &shards)?;
         let banks = BankService::new(
             &context,
             &config,
-            verifier.queue().clone(),
+            shards.clone(),
             store.reader.clone(),
             executor.create_inspector(),
             hooks.response_filter,
@@ -175,7 +183,8 @@ impl Node {
                 store.reader.clone(),
                 outbound.clone(),
             ),
-            receipts: banks.spawn_receipt_dispatcher(&bank_runtime),
+            receipts: ReceiptDispatcher::spawn(&bank_runtime, &shards, &context.metrics.limits),
+            shards,
         };
         let peer_runtime =
             threads.spawn_runtime("core", config.wake_interval, driver.run(inbox))?;

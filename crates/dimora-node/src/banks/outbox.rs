@@ -21,15 +21,6 @@ impl Outbox {
         (Self((sender, limit).into()), receiver)
     }
 
-    /// Distinguishes this connection from every other one whose outbox exists.
-    pub fn id(&self) -> usize {
-        Arc::as_ptr(&self.0).addr()
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.0.0.is_closed()
-    }
-
     pub fn push(&self, message: NodeMessage) {
         let (sender, limit) = &*self.0;
         if let Err(mpsc::error::TrySendError::Full(_)) = sender.try_send(message) {

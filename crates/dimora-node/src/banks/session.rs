@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dimora_service::{ConnectionId, Origin, TARGET_TURN_BYTES, TokenBucket};
 use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
 use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, decode};
 use tokio::sync::watch;
@@ -19,8 +20,7 @@ use super::buffers::{BufferAccount, ChargedReader};
 use super::member::Member;
 use super::outbox::Outbox;
 use super::queries::QuerySession;
-use super::turn::{TARGET_TURN_BYTES, Turn};
-use crate::token_bucket::TokenBucket;
+use super::turn::Turn;
 use crate::updates::KnownUpdates;
 
 /// A client that takes longer to accept one write is disconnected.
@@ -80,7 +80,7 @@ struct Session<'a> {
     service: &'a BankService,
     member: Arc<Member>,
     key: PublicKey,
-    outbox: Outbox,
+    connection: ConnectionId,
     queries: QuerySession,
     writer: FrameWriter,
     buffers: BufferAccount,
@@ -114,22 +114,26 @@ pub async fn run(
     } = incoming.admit(max_frame_bytes).await?;
     let mut reader = ChargedReader::new(reader, buffers.clone());
     let (outbox, mut responses) = Outbox::create(service.outbox_limit.clone());
+    let connection = service.create_connection_id();
+    let _registration = service
+        .shards
+        .register_connection(connection, outbox.clone());
     let queries = QuerySession::new(
         service.queries.clone(),
         key,
         version,
-        outbox.clone(),
+        outbox,
         buffers.clone(),
     );
     let mut session = Session {
         service,
         member,
         key,
-        outbox,
+        connection,
         queries,
         writer,
         buffers,
-        turn: Turn::new(service.turn_delay_ms.clone()),
+        turn: Turn::new(&service.shards.limits),
         own_allowance: (!is_registered).then(|| {
             TokenBucket::new(
                 ANONYMOUS_MESSAGES_PER_S,
@@ -235,11 +239,12 @@ impl Session<'_> {
     /// Returns when reading may resume. The member's debt delays a connection only once that has
     /// used up its own allowance.
     fn charge_bytes(&mut self, byte_count: usize) -> Option<Instant> {
+        let mut traffic = self.member.traffic.lock();
         let now = Instant::now();
         let is_debt_full = self.own_allowance.is_some()
-            && self.member.charge_bytes(0, now) > Some(now + MAX_ANONYMOUS_DEBT);
+            && traffic.charge_bytes(0, now) > Some(now + MAX_ANONYMOUS_DEBT);
         let shared_bytes = if is_debt_full { 0 } else { byte_count };
-        let resume_at = self.member.charge_bytes(shared_bytes, now);
+        let resume_at = traffic.charge_bytes(shared_bytes, now);
         let message_count = byte_count.div_ceil(MIN_CHARGED_BYTES) as f64;
         let allowance = self.own_allowance.as_mut();
         let is_allowed = allowance.is_some_and(|it| it.charge(message_count, now).is_zero());
@@ -278,14 +283,17 @@ impl Session<'_> {
         let response = match message {
             ClientMessage::Submit { request, is_resend } => {
                 let request_digest = request.digest();
-                let Err(refusal) = self.service.admit_request(
-                    &self.key,
-                    &self.outbox,
-                    request,
-                    is_resend,
-                    self.update_sequence,
-                    self.turn.is_behind(),
-                ) else {
+                let origin = Origin {
+                    connection: self.connection,
+                    key: self.key,
+                    update_sequence: self.update_sequence,
+                    is_behind: self.turn.is_behind(),
+                };
+                let Err(refusal) = self
+                    .service
+                    .shards
+                    .admit_request(&origin, request, is_resend)
+                else {
                     return 0;
                 };
                 context.metrics.refusals.record(&refusal);
@@ -298,7 +306,7 @@ impl Session<'_> {
                 let member = self.service.get_member(&self.key);
                 let charge = match self.has_own_allowance() {
                     true => Ok(()),
-                    false => member.charge_query(Instant::now()),
+                    false => member.traffic.lock().charge_query(Instant::now()),
                 };
                 match charge.and_then(|()| {
                     self.queries

@@ -1,5 +1,6 @@
 //! Named limits. Each has a capacity, a gauge of its usage and a count of the times it was hit.
 
+pub use dimora_service::Limit;
 use dimora_types::NodeId;
 use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::Counter;
@@ -19,13 +20,6 @@ pub struct Limits {
     capacities: Family<LimitLabels, Gauge>,
     usages: Family<LimitLabels, Gauge>,
     hits: Family<LimitLabels, Counter>,
-}
-
-#[derive(Clone)]
-pub struct Limit {
-    capacity: usize,
-    usage: Gauge,
-    hits: Counter,
 }
 
 impl Limits {
@@ -67,28 +61,6 @@ impl Limits {
     fn create_labelled(&self, labels: &LimitLabels, capacity: usize) -> Limit {
         self.capacities.get_or_create(labels).set(capacity as i64);
         let usage = self.usages.get_or_create_owned(labels);
-        Limit {
-            capacity,
-            usage,
-            hits: self.hits.get_or_create_owned(labels),
-        }
-    }
-}
-
-impl Limit {
-    pub fn capacity(&self) -> usize {
-        self.capacity
-    }
-
-    pub fn usage(&self) -> usize {
-        self.usage.get() as usize
-    }
-
-    pub fn set_usage(&self, usage: usize) {
-        self.usage.set(usage as i64);
-    }
-
-    pub fn record_hit(&self) {
-        self.hits.inc();
+        Limit::with_metrics(capacity, usage, self.hits.get_or_create_owned(labels))
     }
 }

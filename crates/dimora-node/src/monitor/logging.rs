@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use dimora_service::TokenBucket;
 use parking_lot::Mutex;
 use tracing::callsite::Identifier;
 use tracing::level_filters::LevelFilter;
@@ -15,7 +16,6 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use crate::config::LogFormat;
-use crate::token_bucket::TokenBucket;
 
 /// The burst covers one line for each connection to each peer.
 const LINES_PER_S: f64 = 1.0;

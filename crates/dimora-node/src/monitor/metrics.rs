@@ -1,5 +1,6 @@
 //! The counters and histograms that the node's threads update. No label names a bank.
 
+use dimora_service::QueueDelays;
 use dimora_types::Refusal;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -7,13 +8,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
-use super::limit::{Limit, Limits};
+use super::limit::Limits;
 use super::service::ServiceMonitor;
-
-/// The queueing delays above which the node counts as congested, and reduces each bank's share.
-const MAX_ADMISSION_DELAY_MS: usize = 50;
-const MAX_CERTIFICATION_DELAY_MS: usize = 100;
-const MAX_EXECUTION_DELAY_MS: usize = 100;
 
 pub type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
 
@@ -21,9 +17,7 @@ pub struct Metrics {
     pub registry: Registry,
     pub limits: Limits,
     pub service: ServiceMonitor,
-    pub admission_delay_ms: Limit,
-    pub certification_delay_ms: Limit,
-    pub execution_delay_ms: Limit,
+    pub queue_delays: QueueDelays,
     pub executed_requests: Counter,
     pub executed_transfers: Counter,
     pub marker_count: Gauge,
@@ -60,10 +54,7 @@ impl Metrics {
         let create_histogram =
             |start, count| Histogram::new(exponential_buckets(start, 2.0, count));
         Self {
-            admission_delay_ms: limits.create("admission_delay_ms", MAX_ADMISSION_DELAY_MS),
-            certification_delay_ms: limits
-                .create("certification_delay_ms", MAX_CERTIFICATION_DELAY_MS),
-            execution_delay_ms: limits.create("execution_delay_ms", MAX_EXECUTION_DELAY_MS),
+            queue_delays: QueueDelays::new(|name, capacity| limits.create(name, capacity)),
             limits,
             executed_requests: builder.create("executed_requests", "Signed requests executed"),
             executed_transfers: builder.create(

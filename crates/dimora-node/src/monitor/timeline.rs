@@ -4,10 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use dimora_service::check_availability;
 use dimora_types::{InstanceMeasurement, ReplicaStatus, Timestamp, View};
 use serde::Serialize;
-
-use crate::context::check_availability;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SAMPLE_COUNT: usize = 600;
@@ -59,12 +58,7 @@ impl Timeline {
             settled_per_s: rates.map(|it| it.settled_per_s),
             refused_per_s: service.map_or(0, |it| it.refused_per_s),
             max_wait_ms: service.and_then(|it| it.rates.map(|_| it.max_wait_ms)),
-            is_refusing_writes: check_availability(
-                status.role,
-                status.voting_node_count,
-                status.quorum,
-            )
-            .is_err(),
+            is_refusing_writes: check_availability(status).is_err(),
         });
     }
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_consensus::Input;
+use dimora_service::TokenBucket;
 use dimora_transport::{Channel, FrameReader, FrameWriter, Incoming, TransportError};
 use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, PeerMessage, decode};
 use parking_lot::Mutex;
@@ -26,7 +27,6 @@ use crate::connection_pool::ConnectionPool;
 use crate::context::Context;
 use crate::monitor::limit::Limit;
 use crate::pipeline::CoreEvent;
-use crate::token_bucket::TokenBucket;
 
 /// A link's window holds one largest message, or this many small ones.
 const WINDOW_MESSAGE_COUNT: usize = 32;

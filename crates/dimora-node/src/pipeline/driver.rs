@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{Admission, Core, Effect, Event, Input, Now};
-use dimora_types::{PeerMessage, Refusal};
+use dimora_consensus::{Core, Effect, Event, Input, Now};
+use dimora_types::PeerMessage;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::committer::Committer;
 use super::executor::BlockQueue;
 use super::{Clock, CoreEvent, Verifier};
-use crate::banks::{ReceiptDispatcher, Submission};
-use crate::context::{Context, check_availability};
+use crate::banks::{ReceiptDispatcher, Shards};
+use crate::context::Context;
 use crate::error::NodeError;
 use crate::monitor::events::record_event;
 use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
@@ -32,6 +32,7 @@ pub struct Driver {
     pub committer: Committer,
     pub executor: BlockQueue,
     pub block_server: BlockServer,
+    pub shards: Arc<Shards>,
     pub receipts: ReceiptDispatcher,
 }
 
@@ -84,45 +85,16 @@ impl Driver {
                 delivery.consume(|input| self.core.handle_input(input, now));
             }
             CoreEvent::Submissions(submissions) => {
-                for (submission, is_valid) in submissions {
-                    let digest = submission.request.digest();
-                    if let Err(refusal) = self.submit_request(submission, is_valid, now) {
-                        self.receipts.refuse_request(&digest, refusal);
+                let quorum = self.context.cluster.committee().quorum();
+                for submission in submissions {
+                    if let Err(refusal) = submission.submit_to_core(&mut *self.core, quorum, now) {
+                        self.shards.refuse_request(&submission.request, &refusal);
                     }
                 }
             }
             CoreEvent::Executed(block) => {
                 self.core.handle_input(Input::Executed(block.header), now);
                 self.receipts.record_execution(block);
-            }
-        }
-    }
-
-    fn submit_request(
-        &mut self,
-        submission: Submission,
-        is_valid: bool,
-        now: Now,
-    ) -> Result<(), Refusal> {
-        if !is_valid {
-            return Err(Refusal::InvalidSignature);
-        }
-        match self
-            .core
-            .submit_request(submission.request, submission.is_resend, now)
-        {
-            Admission::Accepted | Admission::AlreadyCertified => Ok(()),
-            Admission::Overloaded => {
-                self.context.metrics.certification_delay_ms.record_hit();
-                Err(Refusal::Overloaded)
-            }
-            Admission::Unavailable {
-                role,
-                voting_node_count,
-            } => {
-                let quorum = self.context.cluster.committee().quorum();
-                check_availability(role, voting_node_count as u32, quorum as u32)?;
-                Err(Refusal::NotReady)
             }
         }
     }

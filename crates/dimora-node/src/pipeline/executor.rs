@@ -68,7 +68,8 @@ pub fn spawn_executor(
             }
             let start = Instant::now();
             metrics
-                .execution_delay_ms
+                .queue_delays
+                .execution_ms
                 .set_usage((start - queued_at).as_millis() as usize);
             let result = wait_for_repair(&stop_signal, || executor.compute_result(&block));
             let Some(executed) = result? else { break };

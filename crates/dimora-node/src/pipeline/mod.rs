@@ -10,6 +10,7 @@ mod verifier;
 use std::time::Instant;
 
 use dimora_consensus::{Input, Now};
+use dimora_service::Submission;
 use dimora_storage::ExecutedBlock;
 
 pub use committer::spawn_committer;
@@ -19,7 +20,6 @@ pub use inspector::Inspector;
 pub use verification_queue::VerificationQueue;
 pub use verifier::Verifier;
 
-use crate::banks::Submission;
 use crate::hooks::WallClock;
 use crate::peers::Delivery;
 
@@ -28,8 +28,8 @@ pub enum CoreEvent {
     Input(Input),
     /// Bounded by each link's window.
     Message(Delivery),
-    /// Requests with the result of their signature check. Bounded by the pending table.
-    Submissions(Vec<(Submission, bool)>),
+    /// Requests whose signatures are valid. Bounded by the pending table.
+    Submissions(Vec<Submission>),
     /// Bounded by the blocks that the core has handed out.
     Executed(ExecutedBlock),
 }

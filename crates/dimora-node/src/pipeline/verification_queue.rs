@@ -8,11 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dimora_service::{Limit, Submission};
 use dimora_types::SignedBatch;
 use parking_lot::{Condvar, Mutex};
-
-use crate::banks::Submission;
-use crate::monitor::limit::Limit;
 
 /// The signatures that one queue contributes to a round, rounded up to whole batches. The cost per
 /// signature stops falling at about this size, so a round this large does not wait for more.
@@ -162,7 +160,6 @@ mod tests {
     };
 
     use super::*;
-    use crate::monitor::limit::Limits;
 
     #[test]
     fn backlog_of_one_lane_takes_only_its_share_of_a_round() {
@@ -172,7 +169,7 @@ mod tests {
             query: Query::Accounts,
         };
         let requests = vec![cluster.sign_request(Submitter::Bank(BankId(1)), &operation); 100];
-        let queue = VerificationQueue::new(4, Duration::ZERO, Limits::default().create("test", 1));
+        let queue = VerificationQueue::new(4, Duration::ZERO, Limit::new(1));
         for lane in [[NodeId(0); 10].as_slice(), &[NodeId(3)]].concat() {
             let batch = Batch::new(lane, Tip::default(), Timestamp(1), requests.clone());
             let key = derive_test_key(Submitter::Node(lane));

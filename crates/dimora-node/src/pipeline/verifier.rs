@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use dimora_consensus::Input;
-use dimora_types::{BatchVerifier, Digest};
+use dimora_types::{BatchVerifier, Digest, Refusal};
 
 use super::CoreEvent;
 use super::verification_queue::{Round, VerificationQueue};
+use crate::banks::Shards;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::error::NodeError;
@@ -24,15 +25,16 @@ impl Verifier {
         threads: &mut Threads,
         context: &Arc<Context>,
         config: &NodeConfig,
+        queue: Arc<VerificationQueue>,
+        shards: &Arc<Shards>,
     ) -> Result<Self, NodeError> {
-        let lane_count = context.cluster.committee().node_count();
-        let delay = context.metrics.admission_delay_ms.clone();
-        let queue = VerificationQueue::new(lane_count, config.verify_interval, delay);
-        let verifier = Self(Arc::new(queue));
+        let verifier = Self(queue);
         for _ in 0..config.verifier_thread_count.get() {
-            let (queue, context) = (verifier.0.clone(), context.clone());
+            let queue = verifier.0.clone();
+            let context = context.clone();
+            let shards = shards.clone();
             threads.spawn("verify", move || {
-                queue.process_rounds(|round| verify_round(&context, round));
+                queue.process_rounds(|round| verify_round(&context, &shards, round));
                 Ok(())
             })?;
         }
@@ -50,7 +52,7 @@ impl Drop for Verifier {
     }
 }
 
-fn verify_round(context: &Context, round: Round) {
+fn verify_round(context: &Context, shards: &Shards, round: Round) {
     let cluster_id = context.cluster.cluster_id();
     let (is_round_valid, signature_count) = verify_together(cluster_id, &round);
     context
@@ -58,17 +60,17 @@ fn verify_round(context: &Context, round: Round) {
         .verification_round_signatures
         .observe(signature_count as f64);
 
-    let mut results = Vec::with_capacity(round.submissions.len());
-    for submission in round.submissions {
+    let mut submissions = round.submissions;
+    submissions.retain(|submission| {
         let is_valid = (is_round_valid && !submission.is_suspect)
             || submission.request.verify_signature(cluster_id);
         if !is_valid {
-            submission.member.record_invalid_signature();
+            shards.refuse_request(&submission.request, &Refusal::InvalidSignature);
         }
-        results.push((submission, is_valid));
-    }
-    if !results.is_empty() {
-        context.send_to_core(CoreEvent::Submissions(results));
+        is_valid
+    });
+    if !submissions.is_empty() {
+        context.send_to_core(CoreEvent::Submissions(submissions));
     }
     for batch in round.batches {
         let is_valid = is_round_valid || batch.verify_requests(cluster_id);

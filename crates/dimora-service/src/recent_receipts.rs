@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_storage::ExecutedBlock;
-use dimora_types::{BlockCertificate, Digest, Height, NodeMessage, Outcome};
+use dimora_types::{Digest, Height, Outcome};
 
-use crate::monitor::limit::Limit;
+use crate::limit::Limit;
+use crate::receipts::{CertifiedBlock, Receipts};
 
 /// A client first resends within 500 ms, and goes on until its timeout, which is 10 s by default.
 const MIN_RETENTION: Duration = Duration::from_secs(2);
@@ -24,11 +25,10 @@ const MAX_EXTENDED_OUTCOME_COUNT: usize = 1 << 16;
 /// The results of a bulk request that take about the memory of one outcome.
 const OUTCOME_RESULT_COUNT: usize = 16;
 
-pub const MAX_RECENT_OUTCOME_COUNT: usize = 1 << 18;
-
 struct RecentBlock {
-    block: Arc<ExecutedBlock>,
-    certificate: Arc<BlockCertificate>,
+    block: Arc<CertifiedBlock>,
+    /// The memory of `block`, in outcomes of one transfer.
+    outcome_count: usize,
     certified_at: Instant,
 }
 
@@ -39,64 +39,63 @@ pub struct RecentReceipts {
     indexed_count: usize,
     /// The height and the index of each request's first outcome.
     positions: HashMap<Digest, (Height, usize)>,
-    outcomes: Limit,
+    /// The sum over `blocks`. All shards hold the same blocks, and set the usage of `limit` to it.
+    outcome_count: usize,
+    limit: Limit,
 }
 
 impl RecentReceipts {
-    pub fn new(outcomes: Limit) -> Self {
+    pub fn new(limit: Limit) -> Self {
         Self {
             blocks: VecDeque::new(),
             indexed_count: 0,
             positions: HashMap::new(),
-            outcomes,
+            outcome_count: 0,
+            limit,
         }
     }
 
-    pub fn record_block(
-        &mut self,
-        block: Arc<ExecutedBlock>,
-        certificate: Arc<BlockCertificate>,
-        now: Instant,
-    ) {
-        self.outcomes
-            .set_usage(self.outcomes.usage() + measure_outcomes(&block));
+    pub fn record_block(&mut self, block: Arc<CertifiedBlock>, now: Instant) {
+        let outcome_count = measure_outcomes(&block.executed);
+        self.outcome_count += outcome_count;
         self.blocks.push_back(RecentBlock {
             block,
-            certificate,
+            outcome_count,
             certified_at: now,
         });
         while let Some(oldest) = self.blocks.front() {
-            let retention = match self.outcomes.usage() > MAX_EXTENDED_OUTCOME_COUNT {
-                true => MIN_RETENTION,
-                false => MAX_RETENTION,
+            let retention = if self.outcome_count > MAX_EXTENDED_OUTCOME_COUNT {
+                MIN_RETENTION
+            } else {
+                MAX_RETENTION
             };
-            if self.outcomes.usage() > self.outcomes.capacity() {
-                self.outcomes.record_hit();
+            if self.outcome_count > self.limit.capacity() {
+                self.limit.record_hit();
             } else if now - oldest.certified_at < retention {
                 break;
             }
             self.drop_oldest_block();
         }
+        self.limit.set_usage(self.outcome_count);
     }
 
     fn drop_oldest_block(&mut self) {
-        let Some(RecentBlock { block, .. }) = self.blocks.pop_front() else {
+        let Some(oldest) = self.blocks.pop_front() else {
             return;
         };
-        self.outcomes
-            .set_usage(self.outcomes.usage() - measure_outcomes(&block));
+        self.outcome_count -= oldest.outcome_count;
         if self.indexed_count > 0 {
             self.indexed_count -= 1;
-            for outcome in &block.outcomes {
+            for outcome in &oldest.block.executed.outcomes {
                 self.positions.remove(&outcome.request_digest);
             }
         }
     }
 
-    pub fn find_receipt(&mut self, request_digest: &Digest) -> Option<NodeMessage> {
+    pub fn find_receipt(&mut self, request_digest: &Digest) -> Option<Receipts> {
         for RecentBlock { block, .. } in self.blocks.range(self.indexed_count..) {
-            for (index, outcome) in block.outcomes.iter().enumerate() {
-                let position = (block.header.height, index);
+            for (index, outcome) in block.executed.outcomes.iter().enumerate() {
+                let position = (block.executed.header.height, index);
                 self.positions
                     .entry(outcome.request_digest)
                     .or_insert(position);
@@ -107,10 +106,10 @@ impl RecentReceipts {
         let recent = self
             .blocks
             .iter()
-            .rfind(|it| it.block.header.height == height)?;
-        Some(NodeMessage::Receipts {
-            certificate: recent.certificate.clone(),
-            proofs: vec![recent.block.build_proof(index)?],
+            .rfind(|it| it.block.executed.header.height == height)?;
+        Some(Receipts {
+            block: recent.block.clone(),
+            outcome_indexes: vec![index],
         })
     }
 }

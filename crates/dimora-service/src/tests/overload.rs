@@ -2,18 +2,17 @@
 //! constant delay for agreement. Time is simulated in steps of 1 ms.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
 
-use dimora_types::{
-    Amount, BankId, Currency, Operation, PublicKey, Signature, Timestamp, Transfer, TransferId,
-    UnsignedRequest,
-};
+use dimora_types::{BankId, Refusal, Signature, SignedRequest, Submitter, UnsignedRequest};
+use rand::SeedableRng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
-use rand::{RngExt, SeedableRng};
 
-use super::*;
+use super::fixture::{BANK_COUNT, Fixture};
+use crate::BankLimits;
 
-const BANK_COUNT: u32 = 200;
 const CAPACITY_PER_MS: usize = 12;
 const AGREEMENT_MS: usize = 170;
 const DURATION_MS: usize = 12_000;
@@ -27,51 +26,46 @@ struct Measurement {
     queue_delay_max_ms: usize,
 }
 
-fn create_request(bank: u32, id: u128) -> SignedRequest {
-    let id = TransferId(id.to_le_bytes());
-    let transfer = Transfer::new(id, BankId(1), Amount(1), Currency::EUR, Timestamp(1));
-    let operation = Operation::Transfers(vec![transfer]);
-    let request = UnsignedRequest::new(
-        Submitter::Bank(BankId(bank)),
-        PublicKey([0; 32]),
-        &operation,
-    );
-    request.unwrap().with_signature(Signature([0; 64]))
+/// The service checks no signature, and signing would take most of the test's time.
+fn create_request(fixture: &mut Fixture, bank: BankId) -> Arc<SignedRequest> {
+    let key = fixture.directory.get_bank(bank).unwrap().public_key;
+    let request = UnsignedRequest::new(Submitter::Bank(bank), key, &fixture.create_transfers(1));
+    Arc::new(request.unwrap().with_signature(Signature([0; 64])))
 }
 
 /// Offers `load_ratio` times the capacity from banks with Zipf 1.2 weights, which never retry.
 fn simulate_load(load_ratio: f64) -> Measurement {
-    let metrics = Metrics::new();
-    let mut table = PendingTable::new(12 << 20, &metrics);
-    let (outbox, _responses) = Outbox::create(metrics.limits.create("outbox", 1));
+    let mut fixture = Fixture::with_limits(BankLimits::default(), 12 << 20);
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let ranks =
         WeightedIndex::new((1..=BANK_COUNT).map(|rank| f64::from(rank).powf(-1.2))).unwrap();
-    let (mut queue, mut agreement) = (VecDeque::new(), VecDeque::new());
-    let (mut delays_ms, mut small_bank_refusal_count) = (Vec::new(), 0);
+    let mut queue = VecDeque::new();
+    let mut agreement = VecDeque::new();
+    let mut delays_ms = Vec::new();
+    let mut small_bank_refusal_count = 0;
     for time_ms in 0..DURATION_MS {
         for _ in 0..(load_ratio * CAPACITY_PER_MS as f64) as usize {
             let bank = ranks.sample(&mut random) as u32 + 1;
-            let request = create_request(bank, random.random());
-            match table.register(&request, &outbox, Instant::now()) {
-                Ok(_) => queue.push_back((time_ms, request.digest())),
+            let request = create_request(&mut fixture, BankId(bank));
+            match fixture.submit_request(&request) {
+                Ok(()) => queue.push_back((time_ms, request)),
                 Err(_) => small_bank_refusal_count += usize::from(bank >= 50),
             }
         }
-        for (queued_at_ms, digest) in queue.drain(..CAPACITY_PER_MS.min(queue.len())) {
+        for (queued_at_ms, request) in queue.drain(..CAPACITY_PER_MS.min(queue.len())) {
             delays_ms.push(time_ms - queued_at_ms);
-            agreement.push_back((time_ms + AGREEMENT_MS, digest));
+            agreement.push_back((time_ms + AGREEMENT_MS, request));
         }
-        while let Some((_, digest)) = agreement.pop_front_if(|(due_ms, _)| *due_ms <= time_ms) {
-            table.remove(&digest);
+        while let Some((_, request)) = agreement.pop_front_if(|(due_ms, _)| *due_ms <= time_ms) {
+            // A refusal releases the share as a receipt does, and needs no block.
+            (fixture.shard).handle_refusal(&request, &Refusal::NotReady, fixture.now);
         }
         let oldest_ms = queue
             .front()
             .map_or(time_ms, |(queued_at_ms, _)| *queued_at_ms);
-        metrics.admission_delay_ms.set_usage(time_ms - oldest_ms);
-        if time_ms % 100 == 0 {
-            table.adjust_share(1.0);
-        }
+        (fixture.limits.queue_delays.admission_ms).set_usage(time_ms - oldest_ms);
+        fixture.advance_time(Duration::from_millis(1));
+        fixture.take_events();
     }
     delays_ms.sort_unstable();
     Measurement {

@@ -1,0 +1,231 @@
+//! Drives the shards of [`dimora_service`], and carries out their effects.
+//!
+//! A shard is locked only while it handles an input. Its effects, such as building proofs, run after
+//! the lock is released, on the thread that has passed the input.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use dimora_service::{
+    ConnectionId, Effect, Environment, FinishedBlock, KeyChecks, Origin, ServiceLimits,
+    ServiceShard, ShareController,
+};
+use dimora_types::{Directory, NodeMessage, Refusal, SignedRequest, Submitter};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::mpsc;
+use tokio::time::sleep_until;
+
+use super::key_change::check_key_change;
+use super::outbox::Outbox;
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::pipeline::VerificationQueue;
+
+pub struct Shards {
+    context: Arc<Context>,
+    verification_queue: Arc<VerificationQueue>,
+    pub(super) limits: ServiceLimits,
+    shards: Vec<Mutex<ServiceShard>>,
+    outboxes: RwLock<HashMap<ConnectionId, Outbox>>,
+}
+
+/// Routes the answers for one connection to its outbox, until it is dropped.
+pub(super) struct Registration<'a> {
+    shards: &'a Shards,
+    connection: ConnectionId,
+}
+
+impl Shards {
+    pub fn new(
+        context: &Arc<Context>,
+        config: &NodeConfig,
+        verification_queue: Arc<VerificationQueue>,
+    ) -> Arc<Self> {
+        let metrics = &context.metrics;
+        let limits = ServiceLimits::new(
+            config.bank_limits,
+            config.consensus.lane_budget_bytes,
+            metrics.queue_delays.clone(),
+            |name, capacity| metrics.limits.create(name, capacity),
+        );
+        Arc::new(Self {
+            context: context.clone(),
+            verification_queue,
+            shards: vec![ServiceShard::new(&limits, Instant::now()).into()],
+            limits,
+            outboxes: RwLock::default(),
+        })
+    }
+
+    pub(super) fn count_shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    fn find_shard(&self, submitter: Submitter) -> usize {
+        let bank = submitter.as_bank();
+        bank.map_or(0, |bank| bank.0 as usize % self.shards.len())
+    }
+
+    pub(super) fn register_connection(
+        &self,
+        connection: ConnectionId,
+        outbox: Outbox,
+    ) -> Registration<'_> {
+        self.outboxes.write().insert(connection, outbox);
+        Registration {
+            shards: self,
+            connection,
+        }
+    }
+
+    /// Unless this refuses, the answer arrives in the connection's outbox.
+    pub(super) fn admit_request(
+        &self,
+        origin: &Origin,
+        request: Arc<SignedRequest>,
+        is_resend: bool,
+    ) -> Result<(), Refusal> {
+        let directory = self.context.directory.read().clone();
+        let env = Environment {
+            directory: &directory,
+            status: &self.context.get_status(),
+            key_checks: &*self.context,
+        };
+        let mut result = Ok(());
+        self.drive_shard(self.find_shard(request.submitter()), |shard, now| {
+            result = shard.handle_request(&env, origin, request, is_resend, now);
+        });
+        result
+    }
+
+    /// Reports that the signature check or the core has refused an admitted request.
+    pub fn refuse_request(&self, request: &SignedRequest, refusal: &Refusal) {
+        self.drive_shard(self.find_shard(request.submitter()), |shard, now| {
+            shard.handle_refusal(request, refusal, now);
+        });
+    }
+
+    pub(super) fn drop_block(&self, index: usize, block: &FinishedBlock) {
+        self.drive_shard(index, |shard, _| shard.handle_dropped_block(block));
+    }
+
+    /// Passes `blocks`, the core's statuses and the time to the shard at `index`.
+    pub(super) async fn run_shard(
+        self: Arc<Self>,
+        index: usize,
+        mut blocks: mpsc::Receiver<FinishedBlock>,
+    ) {
+        let mut statuses = self.context.status.subscribe();
+        loop {
+            let deadline = self.shards[index].lock().poll_deadline();
+            let effects = tokio::select! {
+                block = blocks.recv() => {
+                    let Some(block) = block else { return };
+                    self.pass_input(index, |shard, now| shard.handle_block(&block, now))
+                }
+                Ok(()) = statuses.changed() => {
+                    let status = self.context.get_status();
+                    self.pass_input(index, |shard, now| shard.handle_status(&status, now))
+                }
+                () = sleep_until(deadline.into()) => self.pass_input(index, ServiceShard::handle_tick),
+            };
+            for effect in effects {
+                self.apply_effect(effect);
+                // The sessions share this thread, and a large block has thousands of them waiting.
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+    }
+
+    pub(super) async fn run_share_controller(self: Arc<Self>) {
+        let mut controller = ShareController::new(&self.limits, Instant::now());
+        loop {
+            sleep_until(controller.poll_deadline().into()).await;
+            let member_bytes = (self.shards.iter()).map(|it| it.lock().find_max_member_bytes());
+            let max_member_bytes = member_bytes.max().unwrap_or(0);
+            controller.handle_tick(&self.context.get_status(), max_member_bytes, Instant::now());
+        }
+    }
+
+    fn drive_shard(&self, index: usize, handle_input: impl FnOnce(&mut ServiceShard, Instant)) {
+        for effect in self.pass_input(index, handle_input) {
+            self.apply_effect(effect);
+        }
+    }
+
+    fn pass_input(
+        &self,
+        index: usize,
+        handle_input: impl FnOnce(&mut ServiceShard, Instant),
+    ) -> Vec<Effect> {
+        let mut shard = self.shards[index].lock();
+        // The clock is read under the lock, so that the shard's time never falls.
+        handle_input(&mut shard, Instant::now());
+        std::iter::from_fn(|| shard.poll_effect()).collect()
+    }
+
+    fn apply_effect(&self, effect: Effect) {
+        let metrics = &self.context.metrics;
+        match effect {
+            Effect::Verify(submission) => self.verification_queue.push_submission(submission),
+            Effect::SendReceipts(connection, receipts) => {
+                self.send_messages(connection, receipts.build_messages());
+            }
+            Effect::SendRefusal {
+                connection,
+                request_digest,
+                refusal,
+            } => {
+                metrics.refusals.record(&refusal);
+                let message = NodeMessage::Refusal {
+                    request_digest,
+                    refusal,
+                };
+                self.send_messages(connection, [message]);
+            }
+            Effect::RecordReceiptTimes(times) => {
+                for time in &times {
+                    metrics.receipt_seconds.observe(time.as_secs_f64());
+                }
+                (metrics.service).record_wait(times.into_iter().max().unwrap_or_default());
+            }
+            Effect::RecordPendingTime(time) => metrics.service.record_wait(time),
+        }
+    }
+
+    fn send_messages(
+        &self,
+        connection: ConnectionId,
+        messages: impl IntoIterator<Item = NodeMessage>,
+    ) {
+        if let Some(outbox) = self.outboxes.read().get(&connection) {
+            messages
+                .into_iter()
+                .for_each(|message| outbox.push(message));
+        }
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.shards.outboxes.write().remove(&self.connection);
+        for shard in &self.shards.shards {
+            shard.lock().handle_close(self.connection);
+        }
+    }
+}
+
+impl KeyChecks for Context {
+    fn get_current_directory(
+        &self,
+        client_sequence: Option<u64>,
+    ) -> Result<Arc<Directory>, Refusal> {
+        self.check_directory_is_current(client_sequence)?;
+        Ok(self.directory.read().clone())
+    }
+
+    fn check_key_change(&self, request: &SignedRequest) -> Result<(), Refusal> {
+        check_key_change(self, request)
+    }
+}

@@ -1,0 +1,31 @@
+//! What a shard asks its driver to do.
+
+use std::time::Duration;
+
+use dimora_types::{Digest, Refusal};
+
+use crate::receipts::Receipts;
+use crate::submission::Submission;
+
+/// The driver's name for a client's connection. It never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// An effect for a connection that has closed is dropped.
+pub enum Effect {
+    /// Check the signature, and then call [`Submission::submit_to_core`]. Pass a failure of either to
+    /// [`handle_refusal`](crate::ServiceShard::handle_refusal).
+    Verify(Submission),
+    /// Send the messages of [`Receipts::build_messages`].
+    SendReceipts(ConnectionId, Receipts),
+    /// Send a [`dimora_types::NodeMessage::Refusal`] of a request that had been admitted.
+    SendRefusal {
+        connection: ConnectionId,
+        request_digest: Digest,
+        refusal: Refusal,
+    },
+    /// The time from admission to receipt of each request that one block has answered.
+    RecordReceiptTimes(Vec<Duration>),
+    /// The age of the oldest pending request, once per second.
+    RecordPendingTime(Duration),
+}

@@ -1,0 +1,53 @@
+//! A node's service to banks: admission, fair shares and the routing of receipts.
+//!
+//! It has no clock, socket, thread or randomness of its own, so the node and a simulator can drive
+//! the same code. Its effects never depend on the iteration order of a hash table.
+//!
+//! | state machine | one per | inputs | outputs |
+//! |---|---|---|---|
+//! | [`ServiceShard`] | shard of the banks | requests, refusals, finished blocks, the core's status | [`Effect`]s |
+//! | [`BlockMatcher`] | node | executed blocks and their certificates | [`FinishedBlock`]s, for every shard |
+//! | [`ShareController`] | node | a sample of the load every 100 ms | the share in [`ServiceLimits`] |
+//! | [`TurnMonitor`] | connection | how long the connection waited to be read | whether it is behind |
+//! | [`TrafficLimits`] | key | bytes and queries | when to read again, and refusals |
+//!
+//! A driver passes one input to a `handle_*` method, carries out what the `poll_*` method returns
+//! until that is `None`, and calls `handle_tick` at `poll_deadline`.
+//!
+//! All requests of one submitter go to one shard. The shards of a node share nothing but one
+//! [`ServiceLimits`], so each can run on its own thread, and a single shard can serve every bank.
+//!
+//! Invariant: each connection that waits for an admitted request gets a receipt or a refusal.
+//! A refusal is never an outcome: the request may still settle.
+
+mod block_matcher;
+mod effect;
+mod environment;
+mod limit;
+mod limits;
+mod member;
+mod pending;
+mod receipts;
+mod recent_receipts;
+mod shard;
+mod share;
+mod share_controller;
+mod submission;
+#[cfg(test)]
+mod tests;
+mod token_bucket;
+mod traffic;
+mod turn;
+
+pub use block_matcher::{BlockMatcher, FinishedBlock};
+pub use effect::{ConnectionId, Effect};
+pub use environment::{Environment, KeyChecks, check_availability};
+pub use limit::Limit;
+pub use limits::{BankLimits, QueueDelays, ServiceLimits};
+pub use receipts::{CertifiedBlock, Receipts};
+pub use shard::{Origin, ServiceShard};
+pub use share_controller::ShareController;
+pub use submission::Submission;
+pub use token_bucket::TokenBucket;
+pub use traffic::TrafficLimits;
+pub use turn::{TARGET_TURN_BYTES, TurnMonitor};

@@ -1,0 +1,157 @@
+//! The service's named limits.
+
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limit::Limit;
+
+/// The rates at which connections are read. Even a refused request costs decoding and hashing.
+const MEMBER_BYTES_PER_S: usize = 64 << 20;
+const ANONYMOUS_BYTES_PER_S: usize = 2 << 20;
+
+/// The rate of requests other than reads from a suspended bank, an operator or a node. The first
+/// moves no money, and execution checks the signatures inside the others on its one thread.
+const RESTRICTED_BYTES_PER_S: usize = 64 << 10;
+
+/// The bytes that a member may submit per certification time. They go to every peer ahead of other
+/// members' requests, and take 50 ms of a 1 Gbit/s link that serves 12 peers.
+const WINDOW_BYTES: usize = 512 << 10;
+
+/// A connection that waits longer for two turns in a row is behind. One late turn is a pause of the
+/// thread, after which the socket's backlog is short.
+const MAX_TURN_DELAY_MS: usize = 250;
+
+/// The outcomes that may wait for f+1 replies. A block counts as at least one. The first blocks
+/// after a stall hold up to all lanes' budgets, and dropping them would have all of that resent.
+const MAX_UNCERTIFIED_OUTCOME_COUNT: usize = 1 << 20;
+
+const MAX_RECENT_OUTCOME_COUNT: usize = 1 << 18;
+
+/// The queueing delays above which the node counts as congested, and reduces each bank's share.
+const MAX_ADMISSION_DELAY_MS: usize = 50;
+const MAX_CERTIFICATION_DELAY_MS: usize = 100;
+const MAX_EXECUTION_DELAY_MS: usize = 100;
+
+/// What one bank may ask of this node. Each rate allows a burst of one second's worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BankLimits {
+    /// Signed requests that carry transfers, whatever their number of transfers.
+    pub writes_per_s: NonZeroU32,
+    /// Signed requests without transfers, most of which are ordered reads.
+    pub reads_per_s: NonZeroU32,
+    /// Unordered queries: status, history pages and evidence.
+    pub queries_per_s: NonZeroU32,
+    /// A further connection closes the bank's oldest one.
+    pub connection_count: NonZeroU32,
+}
+
+impl Default for BankLimits {
+    fn default() -> Self {
+        const {
+            Self {
+                writes_per_s: NonZeroU32::new(50_000).unwrap(),
+                reads_per_s: NonZeroU32::new(5_000).unwrap(),
+                queries_per_s: NonZeroU32::new(200).unwrap(),
+                connection_count: NonZeroU32::new(32).unwrap(),
+            }
+        }
+    }
+}
+
+/// The current delay of each stage of the pipeline, as the usage of a limit.
+#[derive(Clone)]
+pub struct QueueDelays {
+    /// The wait for a signature check. The driver sets it.
+    pub admission_ms: Limit,
+    /// The wait for 2f+1 acks. The service takes it from the core's status.
+    pub certification_ms: Limit,
+    /// The wait for execution. The driver sets it.
+    pub execution_ms: Limit,
+}
+
+impl QueueDelays {
+    /// `create_limit` receives the name and the capacity of each limit.
+    pub fn new(create_limit: impl Fn(&'static str, usize) -> Limit) -> Self {
+        Self {
+            admission_ms: create_limit("admission_delay_ms", MAX_ADMISSION_DELAY_MS),
+            certification_ms: create_limit("certification_delay_ms", MAX_CERTIFICATION_DELAY_MS),
+            execution_ms: create_limit("execution_delay_ms", MAX_EXECUTION_DELAY_MS),
+        }
+    }
+
+    /// Returns the longest delay relative to its limit.
+    pub(crate) fn compute_pressure(&self) -> f64 {
+        [
+            &self.admission_ms,
+            &self.certification_ms,
+            &self.execution_ms,
+        ]
+        .map(|limit| limit.usage() as f64 / limit.capacity() as f64)
+        .into_iter()
+        .fold(0.0, f64::max)
+    }
+}
+
+/// The limits of one node. Clones share their usage. Metrics carry no per-bank label, so a per-bank
+/// limit shows the usage of the member that was served last.
+#[derive(Clone)]
+pub struct ServiceLimits {
+    pub(crate) window: Limit,
+    pub(crate) member_bytes: Limit,
+    pub(crate) anonymous_bytes: Limit,
+    pub(crate) restricted_bytes: Limit,
+    pub(crate) writes: Limit,
+    pub(crate) reads: Limit,
+    pub(crate) queries: Limit,
+    pub(crate) turn_delay_ms: Limit,
+    /// Its usage is the sum over all shards.
+    pub(crate) pending_bytes: Limit,
+    /// Its usage is the part of the largest share that has been taken away.
+    pub(crate) share_reduction: Limit,
+    pub(crate) uncertified_outcomes: Limit,
+    pub(crate) recent_outcomes: Limit,
+    pub(crate) queue_delays: QueueDelays,
+}
+
+impl ServiceLimits {
+    /// `max_pending_bytes` is the budget of the node's lane. `create_limit` receives the name and the
+    /// capacity of each limit.
+    pub fn new(
+        bank_limits: BankLimits,
+        max_pending_bytes: usize,
+        queue_delays: QueueDelays,
+        create_limit: impl Fn(&'static str, usize) -> Limit,
+    ) -> Self {
+        let create_rate = |name, rate: NonZeroU32| create_limit(name, rate.get() as usize);
+        Self {
+            window: create_limit("bank_window_bytes", WINDOW_BYTES),
+            member_bytes: create_limit("bank_bytes_per_s", MEMBER_BYTES_PER_S),
+            anonymous_bytes: create_limit("anonymous_bytes_per_s", ANONYMOUS_BYTES_PER_S),
+            restricted_bytes: create_limit("restricted_bytes_per_s", RESTRICTED_BYTES_PER_S),
+            writes: create_rate("bank_writes_per_s", bank_limits.writes_per_s),
+            reads: create_rate("bank_reads_per_s", bank_limits.reads_per_s),
+            queries: create_rate("bank_queries_per_s", bank_limits.queries_per_s),
+            turn_delay_ms: create_limit("session_delay_ms", MAX_TURN_DELAY_MS),
+            pending_bytes: create_limit("pending_bytes", max_pending_bytes),
+            share_reduction: create_limit("bank_share_bytes", max_pending_bytes / 2),
+            uncertified_outcomes: create_limit(
+                "uncertified_outcomes",
+                MAX_UNCERTIFIED_OUTCOME_COUNT,
+            ),
+            recent_outcomes: create_limit("recent_outcomes", MAX_RECENT_OUTCOME_COUNT),
+            queue_delays,
+        }
+    }
+
+    /// Returns the bytes that one member may have pending now.
+    pub(crate) fn get_share_bytes(&self) -> usize {
+        self.share_reduction.capacity() - self.share_reduction.usage()
+    }
+
+    pub(crate) fn set_share_bytes(&self, share_bytes: usize) {
+        let reduction_bytes = self.share_reduction.capacity() - share_bytes;
+        self.share_reduction.set_usage(reduction_bytes);
+    }
+}

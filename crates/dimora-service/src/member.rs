@@ -1,0 +1,152 @@
+//! The limits on the requests of one bank or operator, which all of its connections share.
+
+use std::time::{Duration, Instant};
+
+use dimora_types::{Operation, Refusal, SignedRequest};
+
+use crate::limit::Limit;
+use crate::limits::ServiceLimits;
+use crate::traffic::RateLimit;
+
+/// The tokens for each byte of an operator or a node: about 40 signatures per second.
+const COMMAND_BYTE_COST: usize = 16;
+
+/// No ordered read is larger, so a larger request need not be decoded.
+const MAX_READ_BYTES: usize = 512;
+
+/// The least charge to the window per operation. No encoded transfer is smaller.
+const MIN_OPERATION_BYTES: usize = 24;
+
+/// For this long after an invalid signature, a member's requests are verified one by one.
+const SUSPICION_DURATION: Duration = Duration::from_secs(30);
+
+/// The tokens that such a request takes. It costs three times the CPU, and is likely worthless.
+const SUSPECT_REQUEST_COST: f64 = 20.0;
+
+/// Estimates a member's uncertified bytes as a bucket that drains one window per certification time.
+/// The exact figure is known only after the signature check, which a refusal must not cost.
+struct Window {
+    level_bytes: f64,
+    counted_at: Instant,
+    limit: Limit,
+}
+
+impl Window {
+    fn new(limit: Limit, now: Instant) -> Self {
+        Self {
+            level_bytes: 0.0,
+            counted_at: now,
+            limit,
+        }
+    }
+
+    fn take_bytes(
+        &mut self,
+        byte_count: usize,
+        certification_time: Duration,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let capacity = self.limit.capacity() as f64;
+        let elapsed = now - self.counted_at;
+        self.counted_at += elapsed;
+        let drained_bytes = capacity * elapsed.div_duration_f64(certification_time);
+        self.level_bytes = (self.level_bytes - drained_bytes).max(0.0);
+        self.limit
+            .set_usage(self.level_bytes.min(capacity) as usize);
+        if self.level_bytes >= capacity {
+            self.limit.record_hit();
+            return Err(Refusal::Overloaded);
+        }
+        self.level_bytes += byte_count as f64;
+        Ok(())
+    }
+}
+
+pub struct Member {
+    window: Window,
+    restricted_bytes: RateLimit,
+    writes: RateLimit,
+    reads: RateLimit,
+    last_invalid_signature_at: Option<Instant>,
+}
+
+impl Member {
+    pub fn new(limits: &ServiceLimits, now: Instant) -> Self {
+        Self {
+            window: Window::new(limits.window.clone(), now),
+            restricted_bytes: RateLimit::new(&limits.restricted_bytes, now),
+            writes: RateLimit::new(&limits.writes, now),
+            reads: RateLimit::new(&limits.reads, now),
+            last_invalid_signature_at: None,
+        }
+    }
+
+    pub fn record_invalid_signature(&mut self, now: Instant) {
+        self.last_invalid_signature_at = Some(now);
+    }
+
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        self.last_invalid_signature_at
+            .is_some_and(|time| now < time + SUSPICION_DURATION)
+    }
+
+    /// The further charge for a request of anyone but a bank that may pay.
+    pub fn charge_restricted(
+        &mut self,
+        request: &SignedRequest,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let is_read = request.encoded_len() <= MAX_READ_BYTES
+            && matches!(request.decode_operation(), Operation::Query { .. });
+        if is_read {
+            return Ok(());
+        }
+        let byte_cost = request
+            .submitter()
+            .as_bank()
+            .map_or(COMMAND_BYTE_COST, |_| 1);
+        self.restricted_bytes
+            .take_tokens((byte_cost * request.encoded_len()) as f64, now)
+    }
+
+    pub fn charge_request(
+        &mut self,
+        request: &SignedRequest,
+        certification_time: Duration,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let token_count = if self.is_suspect(now) {
+            SUSPECT_REQUEST_COST
+        } else {
+            1.0
+        };
+        let rate = if request.transfer_count() > 0 {
+            &mut self.writes
+        } else {
+            &mut self.reads
+        };
+        rate.take_tokens(token_count, now)?;
+        let byte_count =
+            (request.encoded_len()).max(request.operation_count() * MIN_OPERATION_BYTES);
+        self.window.take_bytes(byte_count, certification_time, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_admits_its_capacity_once_per_certification_time() {
+        let start = Instant::now();
+        let time = Duration::from_millis(80);
+        let mut window = Window::new(Limit::new(1000), start);
+        let count_admitted = |now| {
+            (0..50)
+                .filter(|_| window.take_bytes(100, time, now).is_ok())
+                .count()
+        };
+        let counts = [start, start + time / 2, start + 10 * time].map(count_admitted);
+        assert_eq!(counts, [10, 5, 10]);
+    }
+}

@@ -1,0 +1,128 @@
+//! The requests that one shard has admitted and not yet answered, and the admission policy.
+//!
+//! A member is admitted within its share, and always if it has nothing pending. The share
+//! follows the queues that load causes. A stalled master is not one of them, because lanes must keep
+//! flowing during a replacement (R4). The table then fills, and a member may hold as much of it as is
+//! still free, so the busiest are refused first and everyone is admitted again as soon as it drains.
+//!
+//! The shards' tables have one capacity together. Shards that admit at the same instant can exceed
+//! it by one request each.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::time::{Duration, Instant};
+
+use dimora_types::{Digest, Refusal, SignedRequest, Submitter};
+use smallvec::{SmallVec, smallvec};
+
+use crate::effect::ConnectionId;
+use crate::limit::Limit;
+use crate::limits::ServiceLimits;
+
+/// A request that got no outcome for this long is refused, and its memory is released.
+pub const PENDING_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct PendingTable {
+    requests: HashMap<Digest, PendingRequest>,
+    /// Holds only the members that have a pending request.
+    member_bytes: HashMap<Submitter, usize>,
+    limits: ServiceLimits,
+}
+
+pub struct PendingRequest {
+    /// The connections that have submitted the request. They all belong to `submitter`.
+    pub waiters: SmallVec<[ConnectionId; 2]>,
+    pub admitted_at: Instant,
+    submitter: Submitter,
+    byte_count: usize,
+}
+
+impl PendingTable {
+    pub fn new(limits: &ServiceLimits) -> Self {
+        Self {
+            requests: HashMap::new(),
+            member_bytes: HashMap::new(),
+            limits: limits.clone(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn has_member(&self, submitter: Submitter) -> bool {
+        self.member_bytes.contains_key(&submitter)
+    }
+
+    pub fn get_request_mut(&mut self, digest: &Digest) -> Option<&mut PendingRequest> {
+        self.requests.get_mut(digest)
+    }
+
+    /// `request` must not be pending. The caller has authenticated `waiter` as the owner of its key,
+    /// so an unverified request can displace only a request of the same member.
+    pub fn insert_request(
+        &mut self,
+        request: &SignedRequest,
+        waiter: ConnectionId,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let submitter = request.submitter();
+        let byte_count = request.encoded_len();
+        if let Some(limit) = self.find_blocking_limit(submitter, byte_count) {
+            limit.record_hit();
+            return Err(Refusal::Overloaded);
+        }
+        *self.member_bytes.entry(submitter).or_default() += byte_count;
+        self.limits.pending_bytes.add_usage(byte_count);
+        let pending = PendingRequest {
+            waiters: smallvec![waiter],
+            admitted_at: now,
+            submitter,
+            byte_count,
+        };
+        self.requests.insert(request.digest(), pending);
+        Ok(())
+    }
+
+    fn find_blocking_limit(&self, submitter: Submitter, byte_count: usize) -> Option<&Limit> {
+        let member_bytes = self.member_bytes.get(&submitter).copied().unwrap_or(0);
+        if member_bytes > 0 && member_bytes + byte_count > self.limits.get_share_bytes() {
+            return Some(&self.limits.share_reduction);
+        }
+        let total_bytes = &self.limits.pending_bytes;
+        let free_bytes = total_bytes.capacity().saturating_sub(total_bytes.usage());
+        (member_bytes + byte_count > free_bytes).then_some(total_bytes)
+    }
+
+    pub fn remove_request(&mut self, digest: &Digest) -> Option<PendingRequest> {
+        let pending = self.requests.remove(digest)?;
+        self.limits.pending_bytes.subtract_usage(pending.byte_count);
+        if let Entry::Occupied(mut entry) = self.member_bytes.entry(pending.submitter) {
+            *entry.get_mut() -= pending.byte_count;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+        Some(pending)
+    }
+
+    pub fn find_max_member_bytes(&self) -> usize {
+        self.member_bytes.values().copied().max().unwrap_or(0)
+    }
+
+    /// Returns the age of the oldest request. It visits every request.
+    pub fn find_max_age(&self, now: Instant) -> Duration {
+        let ages = self.requests.values().map(|it| now - it.admitted_at);
+        ages.max().unwrap_or_default()
+    }
+
+    /// Lists the requests that have waited for at least `min_age`, oldest first.
+    pub fn list_old_requests(&self, min_age: Duration, now: Instant) -> Vec<Digest> {
+        let mut requests: Vec<_> = (self.requests.iter())
+            .filter(|(_, pending)| now - pending.admitted_at >= min_age)
+            .map(|(digest, pending)| (pending.admitted_at, *digest))
+            .collect();
+        requests.sort_unstable();
+        requests.into_iter().map(|(_, digest)| digest).collect()
+    }
+}

@@ -1,0 +1,171 @@
+//! Who may submit a request, and the limits of one member.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_types::{
+    AdminAction, BankId, Operation, Query, Refusal, Role, SecretKey, SignedRequest, Submitter,
+};
+
+use super::fixture::{Event, Fixture, create_origin, expect_refusal, get_bank_key};
+use crate::{BankLimits, Origin, TrafficLimits, TurnMonitor};
+
+fn limit_writes(writes_per_s: u32) -> Fixture {
+    let bank_limits = BankLimits {
+        writes_per_s: NonZeroU32::new(writes_per_s).unwrap(),
+        ..BankLimits::default()
+    };
+    Fixture::with_limits(bank_limits, 1 << 20)
+}
+
+#[test]
+fn request_on_another_keys_connection_is_refused_and_costs_its_bank_nothing() {
+    let mut fixture = limit_writes(1);
+    let request = fixture.sign_transfers(1, 1);
+    let origin = Origin {
+        key: get_bank_key(2),
+        ..create_origin(&request)
+    };
+    assert_eq!(
+        fixture.submit_from(origin, &request, false),
+        Err(Refusal::NotAuthorized)
+    );
+    assert_eq!(fixture.submit_request(&request), Ok(()));
+    assert_eq!(fixture.take_events(), [Event::Verify(request.digest())]);
+}
+
+#[test]
+fn new_key_is_unknown_only_in_a_current_directory_that_lacks_it() {
+    let mut fixture = Fixture::new();
+    let key = SecretKey::from_seed([9; 32]);
+    let operation = fixture.create_transfers(1);
+    let cluster_id = fixture.cluster.file.cluster_id();
+    let request = SignedRequest::sign(cluster_id, Submitter::Bank(BankId(1)), &key, &operation);
+    let request = Arc::new(request.unwrap());
+    assert_eq!(fixture.submit_request(&request), Err(Refusal::UnknownKey));
+
+    fixture.key_checks.current_directory = Err(Refusal::NotReady);
+    assert_eq!(fixture.submit_request(&request), Err(Refusal::NotReady));
+
+    let mut directory = fixture.directory.clone();
+    let action = AdminAction::SetBankKey {
+        bank: BankId(1),
+        public_key: key.public_key(),
+    };
+    directory.apply_action(&action).unwrap();
+    fixture.key_checks.current_directory = Ok(Arc::new(directory));
+    assert_eq!(fixture.submit_request(&request), Ok(()));
+}
+
+#[test]
+fn node_that_cannot_order_names_a_missing_quorum_before_its_role() {
+    let mut fixture = Fixture::new();
+    let request = fixture.sign_transfers(1, 1);
+    fixture.status.role = Role::CatchingUp;
+    assert_eq!(fixture.submit_request(&request), Err(Refusal::NotReady));
+    fixture.status.voting_node_count = 2;
+    let expected = Refusal::NoQuorum {
+        voting_node_count: 2,
+        quorum: 3,
+    };
+    assert_eq!(fixture.submit_request(&request), Err(expected));
+    assert_eq!(fixture.take_events(), []);
+}
+
+#[test]
+fn refused_key_change_is_not_verified() {
+    let mut fixture = Fixture::new();
+    fixture.key_checks.key_change = Err(Refusal::NotReady);
+    assert!(!fixture.try_admit(1, 1));
+    assert_eq!(fixture.take_events(), []);
+}
+
+#[test]
+fn write_rate_applies_to_each_bank_alone() {
+    let mut fixture = limit_writes(10);
+    assert_eq!(fixture.count_admitted(1, 20), 10);
+    assert_eq!(fixture.count_admitted(2, 20), 10);
+    fixture.advance_time(Duration::from_millis(550));
+    assert_eq!(fixture.count_admitted(1, 20), 5);
+}
+
+#[test]
+fn suspended_bank_gets_the_restricted_rate_except_for_reads() {
+    let mut fixture = Fixture::new();
+    let action = AdminAction::SuspendBank { bank: BankId(1) };
+    fixture.directory.apply_action(&action).unwrap();
+    assert!(fixture.try_admit(1, 4000));
+    assert!(!fixture.try_admit(1, 1));
+    let operation = Operation::Query {
+        nonce: [0; 16],
+        query: Query::Accounts,
+    };
+    let read = (fixture.cluster).sign_request(Submitter::Bank(BankId(1)), &operation);
+    assert_eq!(fixture.submit_request(&read), Ok(()));
+    assert!(fixture.try_admit(2, 4000) && fixture.try_admit(2, 1));
+}
+
+#[test]
+fn invalid_signature_has_its_bank_verified_alone_and_slowly_for_30_s() {
+    let mut fixture = limit_writes(100);
+    let [invalid, next, late] = [(); 3].map(|()| fixture.sign_transfers(1, 1));
+    let other = fixture.sign_transfers(2, 1);
+    fixture.submit_request(&invalid).unwrap();
+    (fixture.shard).handle_refusal(&invalid, &Refusal::InvalidSignature, fixture.now);
+    fixture.advance_time(Duration::from_secs(29));
+    fixture.submit_request(&next).unwrap();
+    fixture.submit_request(&other).unwrap();
+    let expected = [
+        Event::Verify(invalid.digest()),
+        expect_refusal(&invalid, Refusal::InvalidSignature),
+        Event::VerifyAlone(next.digest()),
+        Event::Verify(other.digest()),
+    ];
+    assert_eq!(fixture.take_events(), expected);
+    assert_eq!(fixture.count_admitted(1, 100), 4);
+
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.take_events();
+    fixture.submit_request(&late).unwrap();
+    assert_eq!(fixture.take_events(), [Event::Verify(late.digest())]);
+}
+
+#[test]
+fn connection_that_is_behind_gets_one_pending_request() {
+    let mut fixture = Fixture::new();
+    let results = [(); 2].map(|()| {
+        let request = fixture.sign_transfers(1, 1);
+        let origin = Origin {
+            is_behind: true,
+            ..create_origin(&request)
+        };
+        fixture.submit_from(origin, &request, false)
+    });
+    assert_eq!(results, [Ok(()), Err(Refusal::Overloaded)]);
+}
+
+#[test]
+fn connection_is_behind_only_after_two_late_turns_in_a_row_and_for_as_long() {
+    let Fixture { limits, now, .. } = Fixture::new();
+    let mut monitor = TurnMonitor::new(&limits);
+    let states = [2, 0, 2, 3].map(|delay_s| {
+        monitor.handle_turn(Duration::from_secs(delay_s), now);
+        monitor.is_behind(now)
+    });
+    assert_eq!(states, [false, false, false, true]);
+    assert!(monitor.is_behind(now + Duration::from_millis(1999)));
+    assert!(!monitor.is_behind(now + Duration::from_secs(2)));
+}
+
+#[test]
+fn unregistered_keys_are_read_at_a_lower_rate() {
+    let Fixture { limits, now, .. } = Fixture::new();
+    let mut member = TrafficLimits::for_member(&limits, now);
+    let mut anonymous = TrafficLimits::for_anonymous_keys(&limits, now);
+    assert_eq!(member.charge_bytes(4 << 20, now), None);
+    assert_eq!(
+        anonymous.charge_bytes(4 << 20, now),
+        Some(now + Duration::from_secs(1))
+    );
+}
