@@ -2,12 +2,13 @@
 
 use dimora_ledger::Ledger;
 use dimora_types::{
-    Block, BlockHeader, Digest, MerkleTree, NodeId, Outcome, OutcomeProof, hash_outcome,
+    Block, BlockHeader, Digest, MerkleTree, NodeId, Outcome, OutcomeProof, Submitter, hash_outcome,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RequestOutcome {
     pub request_digest: Digest,
+    pub submitter: Submitter,
     /// The lane that carried the request.
     pub lane: NodeId,
     pub outcome: Outcome,
@@ -27,14 +28,16 @@ impl ExecutedBlock {
             batch
                 .requests()
                 .iter()
-                .map(|request| (request.digest(), batch.lane()))
+                .map(|request| (request, batch.lane()))
         });
         let mut results = Vec::with_capacity(outcomes.len());
         let mut leaves = Vec::with_capacity(outcomes.len());
-        for ((request_digest, lane), outcome) in requests.zip(outcomes) {
+        for ((request, lane), outcome) in requests.zip(outcomes) {
+            let request_digest = request.digest();
             leaves.push(hash_outcome(&request_digest, lane, &outcome));
             results.push(RequestOutcome {
                 request_digest,
+                submitter: request.submitter(),
                 lane,
                 outcome,
             });
@@ -60,6 +63,7 @@ impl ExecutedBlock {
             request_digest,
             lane,
             outcome,
+            ..
         } = self.outcomes.get(index)?.clone();
         Some(OutcomeProof {
             request_digest,
