@@ -2,6 +2,9 @@
 //!
 //! No lock is held during I/O, so a reader never delays a group commit.
 
+mod archive;
+mod certificates;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,14 +13,13 @@ use std::sync::atomic::AtomicBool;
 use dimora_types::{Block, BlockCertificate, Height, SignedProposal};
 use parking_lot::Mutex;
 
-use super::archive_list::{ArchiveList, read_fingerprint};
+use super::archive_list::ArchiveList;
 use super::segment::{Segment, SegmentScan, SegmentTable, StoredBlock, read_start};
-use crate::commit::has_group_commit;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
 use crate::error::{Result, StorageError, tolerate_damage};
-use crate::layout::{ARCHIVE_LIST_NAME, SEGMENT_NAMES, TABLE_NAMES};
-use crate::record::{RecordFile, RecordKind};
+use crate::layout::{SEGMENT_NAMES, TABLE_NAMES};
+use crate::record::RecordFile;
 
 /// The least recently used sealed segment is closed at this limit.
 const MAX_OPEN_SEGMENT_COUNT: usize = 8;
@@ -117,72 +119,6 @@ impl LogReader {
             (self.state.lock().pinned_files).insert(file.name.clone(), file);
         }
         Ok(())
-    }
-
-    /// Leaves out the archived segments that this node has neither written nor checked.
-    pub fn exclude_unchecked_segments(&mut self) -> Result<()> {
-        let Some(archive) = &self.archive else {
-            return Ok(());
-        };
-        let state = self.state.get_mut();
-        state.archive_list = ArchiveList::open(&self.directory, archive)?;
-        let unchecked_heights = &state.archive_list.unchecked_heights;
-        (state.first_heights).retain(|height| !unchecked_heights.contains(height));
-        let local_heights = self.directory.list_numbers(SEGMENT_NAMES)?;
-        (state.first_heights).extend(local_heights.into_iter().filter(|height| *height > 0));
-        Ok(())
-    }
-
-    /// Returns the first heights of the archive's unchecked segments in `heights`, in ascending order.
-    pub fn list_unchecked_segments(&self, heights: Range<Height>) -> Vec<Height> {
-        let state = self.state.lock();
-        let found = state.archive_list.unchecked_heights.range(heights);
-        found.copied().collect()
-    }
-
-    pub fn is_unchecked_segment(&self, first_height: Height) -> bool {
-        (self.state.lock().archive_list.unchecked_heights).contains(&first_height)
-    }
-
-    /// Like [`Self::list_sealed_ranges`], without the segments that this node has archived.
-    pub fn list_local_ranges(&self) -> Vec<Range<Height>> {
-        let mut ranges = self.list_sealed_ranges();
-        let archive_list = &self.state.lock().archive_list;
-        ranges.retain(|heights| !archive_list.contains_segment(heights.start));
-        ranges
-    }
-
-    /// Gives an unchecked segment of the archive the suffix `.damaged`.
-    pub fn quarantine_unchecked_segment(&self, first_height: Height) -> Result<()> {
-        if let Some(archive) = &self.archive
-            && self.is_unchecked_segment(first_height)
-        {
-            archive.remove_file(&TABLE_NAMES.format_name(first_height))?;
-            archive.quarantine_file(&SEGMENT_NAMES.format_name(first_height))?;
-            (self.state.lock().archive_list.unchecked_heights).remove(&first_height);
-        }
-        Ok(())
-    }
-
-    /// Records that this node has written `segment` to the archive.
-    pub fn add_archived_segment(&self, segment: &Segment) -> Result<()> {
-        let fingerprint = read_fingerprint(&segment.file)?;
-        let _write_guard = self.archive_list_lock.lock();
-        let list = (self.state.lock().archive_list).add_segment(segment.first_height, fingerprint);
-        self.directory
-            .write_value_with_copy(ARCHIVE_LIST_NAME, &list)
-    }
-
-    /// Closes the archived segments that nothing has read since the last call.
-    pub fn close_idle_archived_segments(&self) {
-        let state = &mut *self.state.lock();
-        state.open_segments.retain_mut(|open| {
-            let is_used = std::mem::take(&mut open.is_used);
-            is_used
-                || !state
-                    .archive_list
-                    .contains_segment(open.segment.first_height)
-        });
     }
 
     /// The next read opens the segment by its name.
@@ -291,13 +227,6 @@ impl LogReader {
         }
     }
 
-    pub fn add_unwritten_certificate(&self, certificate: Arc<BlockCertificate>) {
-        self.state
-            .lock()
-            .unwritten_certificates
-            .insert(certificate.header.height, certificate);
-    }
-
     pub fn read_block(&self, height: Height) -> Result<Block> {
         self.find_block(height)?.read_block(|| {
             if self.state.lock().first_heights.contains(&height) {
@@ -353,60 +282,6 @@ impl LogReader {
             .copied();
         let first_height = first_height.ok_or(StorageError::MissingBlock(height))?;
         self.find_record(first_height, |table| table.blocks.get(&height))
-    }
-
-    /// Looks in the block's segment and the next. A certificate that came later still is not
-    /// found, and neither is a damaged one: a later certificate covers the block too.
-    pub fn read_certificate(&self, height: Height) -> Result<Option<Arc<BlockCertificate>>> {
-        if let Some(certificate) = self.state.lock().unwritten_certificates.get(&height) {
-            return Ok(Some(certificate.clone()));
-        }
-        let Some((file, offset)) = self.locate_certificate(height)? else {
-            return Ok(None);
-        };
-        tolerate_damage(file.read_value(offset, RecordKind::Certificate))
-    }
-
-    pub fn has_durable_certificate(&self, height: Height) -> Result<bool> {
-        Ok(self.locate_certificate(height)?.is_some())
-    }
-
-    /// Returns the durable certificate of `height` if its segment shows that a group commit has written
-    /// it, and so that this node's execution had given the same header.
-    pub fn read_committed_certificate(
-        &self,
-        height: Height,
-    ) -> Result<Option<Arc<BlockCertificate>>> {
-        let Some((file, offset)) = self.locate_certificate(height)? else {
-            return Ok(None);
-        };
-        let is_compacted = || {
-            let first_height = SEGMENT_NAMES.parse_name(&file.name);
-            let segment = first_height.and_then(|it| self.get_sealed_segment(it).ok());
-            segment.is_some_and(|it| it.file.salt == file.salt && it.table.is_compacted())
-        };
-        if tolerate_damage(has_group_commit(&file))? != Some(true) && !is_compacted() {
-            return Ok(None);
-        }
-        tolerate_damage(file.read_value(offset, RecordKind::Certificate))
-    }
-
-    fn locate_certificate(&self, height: Height) -> Result<Option<(RecordFile, u64)>> {
-        let candidates = {
-            let state = self.state.lock();
-            let next = state.first_heights.range(height.saturating_add(1)..).next();
-            [
-                state.first_heights.range(..=height).next_back().copied(),
-                next.copied(),
-            ]
-        };
-        for first_height in candidates.into_iter().flatten() {
-            let found = self.find_record(first_height, |table| table.certificates.get(&height));
-            if let Some((file, Some(offset))) = tolerate_damage(found)? {
-                return Ok(Some((file, offset)));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns the table of a sealed segment if it is in memory.

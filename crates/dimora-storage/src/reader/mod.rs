@@ -1,0 +1,144 @@
+//! Reads for peers and banks, from any thread. Nothing that it returns can change later.
+
+mod health;
+mod history;
+mod pruning;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use dimora_types::{
+    AccountEntry, Block, BlockCertificate, BlockHeader, ClusterFile, Digest, Height, PageRange,
+    SignedCommand, SignedProposal, Timestamp,
+};
+use parking_lot::Mutex;
+
+use crate::disk::TimeoutDisk;
+use crate::error::{Result, StorageError, tolerate_damage};
+use crate::headers::HeaderStore;
+use crate::log::LogReader;
+use crate::options::StoreOptions;
+use crate::state::SharedState;
+
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) log: Arc<LogReader>,
+    pub(crate) state: Arc<SharedState>,
+    pub(crate) headers: Arc<HeaderStore>,
+    pub(crate) settings: Arc<StoreSettings>,
+    pub(crate) last_backup_time: Arc<Mutex<Option<Timestamp>>>,
+}
+
+/// What the store was opened with.
+pub(crate) struct StoreSettings {
+    pub cluster: ClusterFile,
+    pub options: StoreOptions,
+    /// The archive of `options`, if its calls run on other threads.
+    pub archive_disk: Option<Arc<TimeoutDisk>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HistoryPage {
+    Entries(Vec<AccountEntry>),
+    /// Some of the entries do not exist, are not executed yet, or have a read error that may pass.
+    NotReady,
+    /// Some of the entries are pruned or damaged on this node.
+    Unavailable,
+}
+
+impl Reader {
+    /// The height of the oldest block that the log is meant to hold.
+    pub fn get_first_height(&self) -> Height {
+        self.log.get_first_height()
+    }
+
+    /// The height of the newest durable block.
+    pub fn get_last_height(&self) -> Height {
+        self.log.get_last_height()
+    }
+
+    /// Returns `None` if the block is not durable yet, pruned or damaged.
+    pub fn read_block(&self, height: Height) -> Result<Option<Block>> {
+        match self.log.read_block(height) {
+            Err(StorageError::MissingBlock(_)) => Ok(None),
+            result => {
+                tolerate_damage(result.inspect_err(|it| self.log.report_read_error(height, it)))
+            }
+        }
+    }
+
+    /// Returns the copy of the command with `digest` in block `height` that has the most signatures.
+    pub fn read_command(&self, height: Height, digest: &Digest) -> Result<Option<SignedCommand>> {
+        let block = self.read_block(height)?;
+        let commands = block.iter().flat_map(Block::list_commands);
+        let copies = commands.filter(|command| command.compute_digest() == *digest);
+        Ok(copies.max_by_key(|command| command.signatures.len()))
+    }
+
+    /// Like [`Self::read_block`], without reading the block's batches.
+    pub fn read_proposal(&self, height: Height) -> Result<Option<Arc<SignedProposal>>> {
+        match self.log.find_block(height) {
+            Err(StorageError::MissingBlock(_)) => Ok(None),
+            result => Ok(tolerate_damage(result)?.map(|block| block.record.proposal)),
+        }
+    }
+
+    /// Returns the pages of `range` for a peer's repair, or `None` unless the last checkpoint has them all intact.
+    pub fn read_pages(&self, range: &PageRange) -> Result<Option<Vec<u8>>> {
+        let numbers = range.list_numbers();
+        let files = self.state.checkpoint.list_page_files();
+        let Some(file) = files.iter().find(|file| {
+            file.id().log == range.log
+                && file.pages.start <= numbers.start
+                && numbers.end <= file.pages.end
+        }) else {
+            return Ok(None);
+        };
+        let bytes = tolerate_damage(file.read_content(numbers))?;
+        if bytes.is_none() {
+            self.state.damage.insert_page_file(file.id());
+        }
+        Ok(bytes)
+    }
+
+    /// Has the executor write a checkpoint after its next block, so that [`Self::read_pages`] has the newest pages.
+    pub fn request_checkpoint(&self) {
+        self.state.checkpoint.request();
+    }
+
+    /// A block may have no certificate. A later block's certificate covers it.
+    pub fn read_certificate(&self, height: Height) -> Result<Option<Arc<BlockCertificate>>> {
+        self.log.read_certificate(height)
+    }
+
+    /// Returns the header of a block in the log if this node's execution has given it (T2). Otherwise
+    /// it has the header derived, by an execution from block 1.
+    pub fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {
+        let read_confirmed = || -> Result<_> {
+            // A repair lists a height before it stores the certificate.
+            let mut certificate = self.read_certificate(height)?;
+            if self.headers.is_unconfirmed(height) {
+                certificate = self.log.read_committed_certificate(height)?;
+            }
+            Ok(certificate.map(|it| it.header))
+        };
+        if let Some(header) = read_confirmed()? {
+            return Ok(Some(header));
+        }
+        if !(self.get_first_height()..=self.get_last_height()).contains(&height) {
+            return Ok(None);
+        }
+        let is_executed = height <= self.state.checkpoint.get_height();
+        let Some(header) = self.headers.read_header(height)? else {
+            // A checkpoint drops the header once the certificate has arrived.
+            let header = read_confirmed()?;
+            let is_lost = header.is_none() && is_executed;
+            (self.headers.has_lost_headers).fetch_or(is_lost, Ordering::Relaxed);
+            return Ok(header);
+        };
+        // Recovery may have set aside the block that gave this header.
+        let block = tolerate_damage(self.log.find_block(height))?;
+        let digest = block.map(|block| block.record.proposal.digest());
+        Ok((digest == Some(header.chain_hash)).then_some(header))
+    }
+}
