@@ -26,6 +26,8 @@ for this purpose.
 - Without a lock across each operation on a name, a reader can open a segment, the retention remove it, and the reader
   then register it, so the check would bring back a pruned segment. `the_renames_and_removals_of_the_store_itself_are_no_loss`
   runs checks beside real threads. A removal holds the file open until the lock is released, since freeing its blocks is the slow part.
+- A rename first checked its source, which could be deleted right after that. `files_are_restored_while_the_store_writes_them` met this on a busy
+  host, as a failed replacement of the journal. A rename that finds no source now restores it and repeats.
 - One shared descriptor for the copy would let one thread consume the writeback error of another. Each handle gets its own.
 
 **Cost.** One `fstat` per open, one more open per rename and removal, a shared lock per read and write, and per second one

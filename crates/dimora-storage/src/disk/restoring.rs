@@ -68,12 +68,12 @@ impl RestoringDisk {
     }
 
     fn restore_file(&self, name: &str) -> Result<()> {
-        if !is_managed_file(name) || self.find_lost_file(name).is_none() {
+        if self.find_lost_file(&mut self.files.lock(), name).is_none() {
             return Ok(());
         }
         let _copy_guard = self.copy_lock.lock();
         // Another thread may have restored it meanwhile.
-        let Some(lost) = self.find_lost_file(name) else {
+        let Some(lost) = self.find_lost_file(&mut self.files.lock(), name) else {
             return Ok(());
         };
         let temporary_name = format!("{RESTORED_NAME}{TEMPORARY_SUFFIX}");
@@ -84,9 +84,12 @@ impl RestoringDisk {
 
     /// Returns the open file `name` if the directory has no file or another one under that name. If that
     /// is unknown, as at the limit of open files, the next check repeats the question.
-    fn find_lost_file(&self, name: &str) -> Option<TrackedFile> {
-        let mut files = self.files.lock();
-        let file = files.get_mut(name)?;
+    fn find_lost_file(
+        &self,
+        files: &mut BTreeMap<String, TrackedFile>,
+        name: &str,
+    ) -> Option<TrackedFile> {
+        let file = files.get_mut(name).filter(|_| is_managed_file(name))?;
         let handle = file.find_handle()?;
         match self.disk.open_file(name).and_then(|it| it.get_file_id()) {
             Ok(id) if id != file.id() => {}
@@ -167,11 +170,19 @@ impl Disk for RestoringDisk {
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        self.restore_file(source).map_err(io::Error::other)?;
         // Closing the last handle frees a file's blocks, which must not happen under the lock.
         let _replaced;
-        let mut files = self.files.lock();
-        self.disk.rename_file(source, target)?;
+        let mut files = loop {
+            self.restore_file(source).map_err(io::Error::other)?;
+            let mut files = self.files.lock();
+            match self.disk.rename_file(source, target) {
+                // The other process has deleted it since the check.
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotFound
+                        && self.find_lost_file(&mut files, source).is_some() => {}
+                result => break result.map(|()| files)?,
+            }
+        };
         _replaced = files.remove(target);
         if let Some(mut tracked) = files.remove(source) {
             tracked.set_name(target);

@@ -162,6 +162,19 @@ fn a_crash_during_a_restoration_leaves_the_whole_file_or_none() {
 }
 
 #[test]
+fn a_file_that_is_deleted_just_before_its_rename_is_restored() {
+    let script = Script::new(12);
+    for name in ["journal", "journal.spare", "checkpoint.tmp"] {
+        let disk = FaultyDisk::default();
+        let mut store = open_store(&script, &disk).unwrap();
+        disk.delete_before_rename(name);
+        script.advance_store(&mut store, 12);
+        assert_eq!(store.reader.get_damage_count(), 1, "{name}");
+        script.verify_disk(&disk.inner).unwrap();
+    }
+}
+
+#[test]
 fn a_file_that_does_not_fit_is_reported_until_it_is_restored() {
     let (script, disk) = (create_script(), FaultyDisk::default());
     let mut store = open_store(&script, &disk).unwrap();

@@ -40,6 +40,8 @@ struct DiskState {
     open_files: Arc<()>,
     /// The listings and opens that precede the action.
     action: Option<(usize, Box<dyn FnOnce() + Send>)>,
+    /// The file that disappears just before its next rename.
+    deleted_source: Option<String>,
 }
 
 #[derive(Default)]
@@ -156,6 +158,10 @@ impl FaultyDisk {
         self.state.lock().action = Some((operation_count, Box::new(action)));
     }
 
+    pub fn delete_before_rename(&self, name: &str) {
+        self.state.lock().deleted_source = Some(name.to_owned());
+    }
+
     fn count_operation(&self) {
         drop(self.gate.read());
         let scheduled = self.state.lock().action.take();
@@ -206,6 +212,10 @@ impl Disk for FaultyDisk {
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        let deleted_source = self.state.lock().deleted_source.take_if(|it| it == source);
+        if deleted_source.is_some() {
+            self.remove_file(source)?;
+        }
         self.inner.rename_file(source, target)?;
         let files = &mut self.state.lock().files;
         let state = files.remove(source).unwrap_or_default();
