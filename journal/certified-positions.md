@@ -65,6 +65,10 @@ requests of up to 1,000. Times are whole runs of the command.
 | `transfers --bank`, 100,000 rows | 380 to 394 ms |
 | `positions --data`, `commands --data` | 1.1 s, 0.9 s |
 
+Listing all transfers first read both entries of each. A payee's entries lie in all blocks, so each of its pages decoded
+hundreds of them: the day took 125 s from the nodes and 107 s from a directory. A page now leaves out the credits before
+it reads any block. In an optimized test build that takes 16.8 s and 5.5 s.
+
 **Counting the turnover costs execution time.** In eight alternating runs of `execution_cost` on the same host, the median
 went from 1.09 to 1.49 µs per transfer at 800 transfers per block, and from 0.43 to 0.59 µs at 10,000. Each account's
 state grows by 112 bytes, and its hashed form by about 17. Moving the opening values and the fundings to a part that is

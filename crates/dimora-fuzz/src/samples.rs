@@ -141,6 +141,13 @@ pub fn build_actions() -> Vec<AdminAction> {
                 last_view: View(0),
             },
         },
+        AdminAction::Batch(Box::new(ActionBatch::new(
+            vec![
+                AdminAction::ResumeBank { bank },
+                AdminAction::SuspendDebits { bank },
+            ],
+            Digest([7; 32]),
+        ))),
     ]
 }
 

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use dimora_client::{Client, ClientError, Verified};
 use dimora_types::{
-    AdminAction, BankId, ClusterFile, Height, RejectReason, Timestamp, Transfer, TransferResult,
-    TransferStatus, UnknownReason, is_bic,
+    BankId, ClusterFile, Height, RejectReason, Timestamp, Transfer, TransferResult, TransferStatus,
+    UnknownReason, is_bic,
 };
 
 use crate::account::read_suspension;
@@ -81,17 +81,17 @@ impl AmendableTransfer {
 /// Returns the head office of `branch`, if the branch registered no earlier than block `height`.
 fn find_former_payee(cluster: &ClusterFile, branch: BankId, height: Height) -> Option<BankId> {
     let updates = cluster.updates().iter().rev();
-    let mut later_updates = updates.take_while(|update| {
+    let later_updates = updates.take_while(|update| {
         update
             .receipt
             .as_ref()
             .is_some_and(|it| it.height >= height)
     });
-    let bic = later_updates.find_map(|update| match &update.command.action {
-        AdminAction::RegisterBank(bank) if bank.id == branch => bank.bic.as_ref(),
-        _ => None,
-    })?;
+    // A command may name another id than the bank got, so the BIC identifies its registration.
+    let bic = cluster.directory().get_bank(branch)?.bic.as_ref()?;
     let party = bic.as_str().get(..BIC_PARTY_LENGTH)?;
+    let mut new_banks = later_updates.flat_map(|update| update.command.action.list_new_banks());
+    new_banks.find(|bank| bank.bic.as_ref() == Some(bic))?;
     let head_office = cluster.directory().find_bank(party)?;
     (head_office.id < branch).then_some(head_office.id)
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use dimora_types::{Operation, Refusal, SignedRequest};
+use dimora_types::{Operation, Refusal, SignedRequest, Submitter};
 
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
@@ -10,6 +10,9 @@ use crate::traffic::RateLimit;
 
 /// The tokens for each byte of an operator or a node: about 40 signatures per second.
 const COMMAND_BYTE_COST: usize = 16;
+
+/// An operator's command has at most this many bytes of signatures. The rest is only hashed.
+const MAX_COMMAND_SIGNATURE_BYTES: usize = 4 << 10;
 
 /// No ordered read is larger, so a larger request need not be decoded.
 const MAX_READ_BYTES: usize = 512;
@@ -101,12 +104,14 @@ impl Member {
         if is_read {
             return Ok(());
         }
-        let byte_cost = request
-            .submitter()
-            .as_bank()
-            .map_or(COMMAND_BYTE_COST, |_| 1);
-        self.restricted_bytes
-            .take_tokens((byte_cost * request.encoded_len()) as f64, now)
+        let size_bytes = request.encoded_len();
+        let signature_bytes = match request.submitter() {
+            Submitter::Bank(_) => 0,
+            Submitter::Operator(_) => size_bytes.min(MAX_COMMAND_SIGNATURE_BYTES),
+            Submitter::Node(_) => size_bytes,
+        };
+        let token_count = size_bytes + (COMMAND_BYTE_COST - 1) * signature_bytes;
+        self.restricted_bytes.take_tokens(token_count as f64, now)
     }
 
     pub fn charge_request(

@@ -31,9 +31,9 @@ pub const MAX_PROOF_COUNT: usize = 1024;
 pub const MAX_PAGE_ENTRY_COUNT: usize = 1000;
 /// The limit on the items in one [`Answer::Evidence`].
 pub const MAX_PAGE_EVIDENCE_COUNT: usize = 2;
-/// The limit on the updates in one message. The largest update has about 6 KiB.
+/// The limit on the updates in one message.
 pub const MAX_PAGE_UPDATE_COUNT: usize = 256;
-/// The limit on the updates in one [`NodeQuery::OfferUpdates`], which fits an unregistered key's frame.
+/// The limit on the updates in one [`NodeQuery::OfferUpdates`].
 pub const MAX_OFFERED_UPDATE_COUNT: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

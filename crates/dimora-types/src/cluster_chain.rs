@@ -74,7 +74,8 @@ impl UpdateChain {
         }
         command.verify(&self.cluster_id, self.directory.operators())?;
         let previous_directory = is_reversible(&command.action).then(|| self.directory.clone());
-        Arc::make_mut(&mut self.directory).apply_action(&command.action)?;
+        let action = (command.action).renumber_new_banks(self.directory.next_bank_id());
+        Arc::make_mut(&mut self.directory).apply_action(&action)?;
         let suffix = self.reversible_suffix.take();
         self.reversible_suffix = previous_directory.map(|directory| {
             let actions = Vec::new();
@@ -142,10 +143,13 @@ impl UpdateChain {
 /// the operators is final too, or else removed ones could sign a command that follows an earlier update.
 fn is_reversible(action: &AdminAction) -> bool {
     use AdminAction::{ResumeBank, SetBankKey, SuspendBank};
-    matches!(
-        action,
-        SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. }
-    )
+    let mut actions = action.list_actions();
+    actions.all(|it| {
+        matches!(
+            it,
+            SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. }
+        )
+    })
 }
 
 fn build_update_error(update: &ClusterUpdate, cause: UpdateError) -> ClusterFileError {

@@ -24,19 +24,28 @@ const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 
 /// Reads a UTF-8 file. `kind` names it in errors, such as "cluster file".
 pub fn read_text_file(path: &Path, kind: &str) -> Result<String> {
+    String::from_utf8(read_small_file(path, kind)?).with_context(|| {
+        format!(
+            "cannot read {kind} {}: it is not valid UTF-8",
+            path.display()
+        )
+    })
+}
+
+/// Like [`read_text_file`], for text in any encoding.
+pub fn read_small_file(path: &Path, kind: &str) -> Result<Vec<u8>> {
     let context = || format!("cannot read {kind} {}", path.display());
-    let mut text = String::new();
+    let mut content = Vec::new();
     let file = File::open(path).with_context(context)?;
     file.take(MAX_TEXT_FILE_BYTES + 1)
-        .read_to_string(&mut text)
+        .read_to_end(&mut content)
         .with_context(context)?;
-    let is_within_limit = text.len() as u64 <= MAX_TEXT_FILE_BYTES;
     ensure!(
-        is_within_limit,
+        content.len() as u64 <= MAX_TEXT_FILE_BYTES,
         "{}: it has over {MAX_TEXT_FILE_BYTES} bytes",
         context()
     );
-    Ok(text)
+    Ok(content)
 }
 
 pub fn read_cluster_file(path: &Path) -> Result<ClusterFile> {

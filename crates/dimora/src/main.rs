@@ -20,6 +20,7 @@ mod retention;
 mod signals;
 mod statement;
 mod status;
+mod table;
 mod transfer;
 mod verify;
 mod verify_ledger;

@@ -87,9 +87,14 @@ impl CommandInbox {
     }
 }
 
-/// Returns the block's commands that change the members, executed or not.
+/// Returns the block's commands that change the members, executed or not. They become public, so
+/// they are redacted.
 pub(super) fn list_commands(block: &Block) -> Vec<SignedCommand> {
     (block.list_commands())
         .filter(|command| command.action.changes_directory())
+        .map(|command| SignedCommand {
+            action: command.action.to_redacted().into_owned(),
+            ..command
+        })
         .collect()
 }

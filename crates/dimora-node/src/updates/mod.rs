@@ -19,8 +19,8 @@ use std::time::Duration;
 use dimora_storage::Reader;
 use dimora_transport::{Dialer, MAX_PEER_ROUND_TRIP, TransportError, UpdateSource};
 use dimora_types::{
-    ClusterFile, ClusterUpdate, Height, MAX_OFFERED_UPDATE_COUNT, MAX_PAGE_UPDATE_COUNT, NodeId,
-    ReplicaStatus, Role,
+    ClusterFile, ClusterUpdate, Height, MAX_CLIENT_MESSAGE_BYTES, MAX_OFFERED_UPDATE_COUNT,
+    MAX_PAGE_UPDATE_COUNT, NodeId, ReplicaStatus, Role, measure_encoded_len,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -45,6 +45,11 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// With a peer that has a new key, a page in each direction takes 8 round trips.
 const DISTANT_EXCHANGE_TIMEOUT: Duration = MAX_PEER_ROUND_TRIP.saturating_mul(9);
 
+/// Only a batch makes an update of more than 6 KiB.
+const MAX_PAGE_BYTES: usize = MAX_CLIENT_MESSAGE_BYTES - 1024;
+/// Fits the frame of a key that the peer does not know yet.
+const MAX_OFFER_BYTES: usize = 60 << 10;
+
 /// What the node serves.
 #[derive(Clone)]
 pub struct KnownUpdates {
@@ -62,8 +67,23 @@ impl KnownUpdates {
         let pending = (self.pending.iter())
             .filter(|update| includes_pending && update.command.sequence > after_sequence);
         let updates = proven[start..].iter().chain(pending);
-        updates.take(MAX_PAGE_UPDATE_COUNT).cloned().collect()
+        take_updates(updates, MAX_PAGE_UPDATE_COUNT, MAX_PAGE_BYTES)
     }
+}
+
+/// Returns the first updates within both limits. A larger update is returned alone.
+fn take_updates<'a>(
+    updates: impl IntoIterator<Item = &'a ClusterUpdate>,
+    max_count: usize,
+    max_bytes: usize,
+) -> Vec<ClusterUpdate> {
+    let mut size_bytes = 0;
+    let fitting = updates.into_iter().take(max_count).take_while(|update| {
+        let is_first = size_bytes == 0;
+        size_bytes += measure_encoded_len(update);
+        is_first || size_bytes <= max_bytes
+    });
+    fitting.cloned().collect()
 }
 
 /// It runs on a thread of its own, so it may block on the disk.
@@ -223,7 +243,7 @@ impl UpdateService {
             && sequence < self.get_last_sequence()
         {
             page = self.context.updates.borrow().read_page(sequence, false);
-            page.truncate(MAX_OFFERED_UPDATE_COUNT);
+            page = take_updates(&page, MAX_OFFERED_UPDATE_COUNT, MAX_OFFER_BYTES);
             previous_sequence = Some(sequence);
         }
         Ok(())
@@ -239,14 +259,13 @@ impl UpdateService {
             // Only a proven or an executed update advances the cursor, which bounds the exchange.
             let first_sequence = sequence;
             sequence = sequence.max(log.cluster().chain().last_sequence());
-            let is_full = page.len() == MAX_PAGE_UPDATE_COUNT;
             for update in page {
                 if update.command.sequence > sequence && log.is_awaited(&update.command) {
                     sequence = update.command.sequence;
                     awaited.push(update);
                 }
             }
-            if !is_full || sequence == first_sequence {
+            if sequence == first_sequence {
                 log.merge_pending(&awaited);
                 return Ok(());
             }

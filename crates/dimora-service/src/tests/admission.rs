@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    AdminAction, BankId, Operation, Query, Refusal, Role, SecretKey, SignedRequest, Submitter,
+    ActionBatch, AdminAction, BankId, Digest, Operation, Query, Refusal, Role, SecretKey,
+    SignedRequest, Submitter,
 };
 
 use super::fixture::{Event, Fixture, create_origin, expect_refusal, get_bank_key};
@@ -168,4 +169,20 @@ fn unregistered_keys_are_read_at_a_lower_rate() {
         anonymous.charge_bytes(4 << 20, now),
         Some(now + Duration::from_secs(1))
     );
+}
+
+#[test]
+fn a_large_batch_delays_the_operators_next_command_only_by_its_bytes() {
+    let mut fixture = Fixture::new();
+    let action = AdminAction::SuspendDebits { bank: BankId(1) };
+    let batch = ActionBatch::new(vec![action.clone(); 10_000], Digest([7; 32]));
+    let batch = (fixture.cluster).sign_command(1, AdminAction::Batch(batch.into()));
+    let next_command = fixture.cluster.sign_command(2, action);
+    assert_eq!(fixture.submit_request(&batch), Ok(()));
+    assert_eq!(
+        fixture.submit_request(&next_command),
+        Err(Refusal::Overloaded)
+    );
+    fixture.advance_time(Duration::from_secs(2));
+    assert_eq!(fixture.submit_request(&next_command), Ok(()));
 }

@@ -11,6 +11,7 @@ use dimora_types::{
     OperatorSet, PublicKey, Reference, Revocation, View,
 };
 
+use super::batch_file::BatchOptions;
 use super::cut_off::CutOffOptions;
 use crate::cluster::read_public_key;
 use crate::retention::RetentionOptions;
@@ -70,6 +71,9 @@ pub enum ActionOptions {
     /// Set how far an account may fall below zero
     #[command(after_help = format_example!("set-credit-limit --bank bank-1 --amount \"0 EUR\""))]
     SetCreditLimit(AccountOptions),
+    /// Execute a CSV file of the actions above: all of them, or none
+    #[command(after_help = format_example!("batch actions.csv"))]
+    Batch(BatchOptions),
     /// Set the local time at which each business day closes
     #[command(after_help = format_example!("set-cut-off --time 18:00 --time-zone Europe/Berlin"))]
     SetCutOff(CutOffOptions),
@@ -137,25 +141,25 @@ pub enum ActionOptions {
 pub struct BankOptions {
     /// The bank's name, BIC or member id
     #[arg(long)]
-    bank: String,
+    pub bank: String,
 }
 
 #[derive(Args)]
 pub struct AccountOptions {
     #[command(flatten)]
-    bank: BankOptions,
+    pub bank: BankOptions,
     /// An amount and its currency, such as "500.00 EUR"
     #[arg(long)]
-    amount: Money,
+    pub amount: Money,
 }
 
 #[derive(Args)]
 pub struct FundingOptions {
     #[command(flatten)]
-    account: AccountOptions,
+    pub account: AccountOptions,
     /// A text for the bank's statement, such as the reference of the central bank's payment
     #[arg(long, value_name = "TEXT", value_parser = normalize_reference)]
-    reference: Option<Reference>,
+    pub reference: Option<Reference>,
 }
 
 fn parse_public_key(source: &str) -> Result<PublicKey, String> {
@@ -241,6 +245,7 @@ impl ActionOptions {
                     None => AdminAction::Withdraw { bank, amount },
                 }
             }
+            Self::Batch(options) => options.read_batch(directory)?,
             Self::SetCutOff(options) => AdminAction::SetCutOff(options.build_cut_off()?),
             Self::SetCreditLimit(AccountOptions { bank, amount }) => AdminAction::SetCreditLimit {
                 bank: bank.find_bank(directory)?,

@@ -1,11 +1,13 @@
 //! Refuses the slips that no later command could undo, before the command is sent.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use dimora_client::{Client, Verified};
 use dimora_types::{
-    AdminAction, Bank, Directory, Height, KEY_LEASE_DURATION, NodeId, OperatorSet, SignedCommand,
+    AdminAction, Directory, Height, KEY_LEASE_DURATION, NodeId, OperatorSet, PublicKey,
+    SignedCommand,
 };
 
 use crate::output::print_diagnostic;
@@ -37,27 +39,41 @@ pub async fn check_command(
             let height = revocation.last_height.min(next_sequence.height());
             check_informed_nodes(*node, height, client).await
         }
-        AdminAction::RegisterBank(bank) => check_head_office(copies, bank, client),
-        _ => Ok(()),
+        _ => check_head_offices(copies, client),
     }
 }
 
 /// The payments to a branch's BIC would leave its head office for good. The ledger rejects a BIC
 /// that is registered, whoever has signed.
-fn check_head_office(copies: &[SignedCommand], bank: &Bank, client: &Client) -> Result<()> {
+fn check_head_offices(copies: &[SignedCommand], client: &Client) -> Result<()> {
     let cluster = client.cluster();
-    let cosigners = cluster.directory().find_cosigners(&copies[0].action);
-    let is_signed = |copy: &SignedCommand| copy.verify(cluster.cluster_id(), &cosigners).is_ok();
-    let is_valid = Directory::clone(cluster.directory())
-        .register_bank(bank.clone())
-        .is_ok();
+    let (directory, action) = (cluster.directory(), &copies[0].action);
+    let cosigners = directory.find_cosigners(action);
+    let signers = collect_signers(copies, &cosigners, client);
+    if signers.len() >= cosigners.threshold.into() {
+        return Ok(());
+    }
+    let action = action.renumber_new_banks(directory.next_bank_id());
+    let missing_keys = cosigners.keys.iter().filter(|key| !signers.contains(key));
+    let missing_keys: Vec<_> = missing_keys.map(PublicKey::to_string).collect();
     ensure!(
-        copies.iter().any(is_signed) || !is_valid,
+        Directory::clone(directory).apply_action(&action).is_err(),
         "the new bank's BIC is a branch of a registered bank, which gets its payments now: that \
          bank must run `dimora admin sign` with its key, {}",
-        cosigners.keys[0]
+        missing_keys.join(", ")
     );
     Ok(())
+}
+
+fn collect_signers(
+    copies: &[SignedCommand],
+    candidates: &OperatorSet,
+    client: &Client,
+) -> BTreeSet<PublicKey> {
+    let cluster_id = *client.cluster().cluster_id();
+    (copies.iter())
+        .flat_map(|copy| copy.find_signers(&cluster_id, candidates))
+        .collect()
 }
 
 /// Keys that nobody holds would end administration for good.
@@ -66,11 +82,7 @@ fn check_new_operators(
     operators: &OperatorSet,
     client: &Client,
 ) -> Result<()> {
-    let cluster_id = *client.cluster().cluster_id();
-    let signers = copies
-        .iter()
-        .flat_map(|copy| copy.find_signers(&cluster_id, operators));
-    let count = signers.collect::<std::collections::BTreeSet<_>>().len();
+    let count = collect_signers(copies, operators, client).len();
     ensure!(
         count >= operators.threshold.into(),
         "{count} of the new operators have signed, and {} must run `dimora admin sign` to show \

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::describe_action;
+use super::review::Review;
 use crate::files::read_text_file;
 use crate::output::Output;
 
@@ -49,6 +50,10 @@ pub fn read_command_file(path: &Path, cluster: &ClusterFile) -> Result<SignedCom
             command,
         } = serde_json::from_str(text)?;
         check_file_header(format_version, COMMAND_FORMAT_VERSION, &cluster_id, cluster)?;
+        ensure!(
+            !command.action.is_redacted(),
+            "its batch is redacted, so it does not show the actions on accounts"
+        );
         anyhow::Ok(command)
     };
     parse(&read_text_file(path, "command file")?)
@@ -71,17 +76,20 @@ pub fn print_command(command: &SignedCommand, cluster: &ClusterFile, output: Out
     let description = describe_action(&command.action, directory);
     let signers = command.find_signers(cluster_id, directory.operators());
     let threshold = directory.operators().threshold;
+    let review = Review::build(&command.action, directory);
     let report = json!({
         "sequence": sequence,
         "action": command.action,
         "description": description,
+        "review": review,
         "digest": digest,
         "signers": signers,
         "threshold": threshold,
     });
     let text = format!(
-        "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\nDigest      {digest}\n{}",
+        "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\n{}Digest      {digest}\n{}",
         cluster.spec().name,
+        review.as_ref().map(Review::format_text).unwrap_or_default(),
         format_signers(&signers, threshold),
     );
     output.print(&report, text)

@@ -1,5 +1,7 @@
 //! Describes an action for the operators who sign it.
 
+use std::collections::BTreeMap;
+
 use dimora_types::{AdminAction, Bank, BankId, Directory, Label, OperatorSet, PublicKey};
 
 use super::cut_off::describe_cut_off;
@@ -22,15 +24,54 @@ pub fn get_action_name(action: &AdminAction) -> &'static str {
         AdminAction::SetMarkerLimit { .. } => "set-marker-limit",
         AdminAction::SetRetention(_) => "set-retention",
         AdminAction::SetCutOff(_) => "set-cut-off",
+        AdminAction::Batch(_) => "batch",
     }
 }
 
-/// Returns every signed field of `action` as text.
+/// Returns every signed field of `action` as text, or the size of a batch.
 pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
-    let format_bank = |id: &BankId| match directory.get_bank(*id) {
-        Some(bank) => format!("{:?} (id {id})", bank.name.as_str()),
-        None => format!("the bank with id {id}, which is not in the cluster file"),
-    };
+    BankNames::new(action, directory).describe_action(action)
+}
+
+/// The banks that a command's ids stand for. The id of a bank that the command registers may be
+/// another bank's in the directory.
+pub struct BankNames<'a> {
+    directory: &'a Directory,
+    new_banks: BTreeMap<BankId, &'a Bank>,
+}
+
+impl<'a> BankNames<'a> {
+    pub fn new(action: &'a AdminAction, directory: &'a Directory) -> Self {
+        let new_banks = action.list_new_banks().map(|it| (it.id, it)).collect();
+        Self {
+            directory,
+            new_banks,
+        }
+    }
+
+    /// Returns the id in the directory of the bank that `action` changes.
+    pub fn find_bank(&self, action: &AdminAction, is_executed: bool) -> Option<BankId> {
+        let id = action.get_bank()?;
+        let Some(bank) = self.new_banks.get(&id) else {
+            return Some(id);
+        };
+        let registered = self.directory.find_bank(bank.name.as_str());
+        registered.filter(|_| is_executed).map(|bank| bank.id)
+    }
+
+    /// `action` is the command's, or one in its batch.
+    pub fn describe_action(&self, action: &AdminAction) -> String {
+        format_action(action, |id| {
+            match (self.new_banks.get(id), self.directory.get_bank(*id)) {
+                (Some(bank), _) => format!("the new bank {:?}", bank.name.as_str()),
+                (None, Some(bank)) => format!("{:?} (id {id})", bank.name.as_str()),
+                (None, None) => format!("the bank with id {id}, which is not in the cluster file"),
+            }
+        })
+    }
+}
+
+fn format_action(action: &AdminAction, format_bank: impl Fn(&BankId) -> String) -> String {
     match action {
         AdminAction::RegisterBank(bank) => {
             let Bank {
@@ -44,7 +85,7 @@ pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
             let [bic, member_id] =
                 [bic, member_id].map(|label| label.as_ref().map_or("none", Label::as_str));
             format!(
-                "register {:?} (id {id}, BIC {bic}, member id {member_id}{}) with key {public_key}",
+                "register {:?} (id {id} or later, BIC {bic}, member id {member_id}{}) with key {public_key}",
                 name.as_str(),
                 if *is_suspended { ", suspended" } else { "" },
             )
@@ -101,5 +142,7 @@ pub fn describe_action(action: &AdminAction, directory: &Directory) -> String {
             format!("set the address of node {node} to {address}")
         }
         AdminAction::SetMarkerLimit { limit } => format!("set the limit on markers to {limit}"),
+        AdminAction::Batch(_) if action.is_redacted() => "a batch".to_owned(),
+        AdminAction::Batch(_) => format!("a batch of {} actions", action.list_actions().count()),
     }
 }

@@ -3,10 +3,12 @@
 //! A command travels between the operators as a file. Only `sequence` and `submit` need the network.
 
 mod action;
+mod batch_file;
 mod checks;
 mod command_file;
 mod cut_off;
 mod description;
+mod review;
 mod submit;
 
 use std::path::PathBuf;
@@ -20,7 +22,8 @@ use serde_json::json;
 use self::action::ActionOptions;
 pub use self::command_file::{check_file_header, format_signers};
 use self::command_file::{encode_command_file, print_command, read_command_file};
-pub use self::description::{describe_action, get_action_name};
+pub use self::description::{BankNames, describe_action, get_action_name};
+pub use self::submit::find_operators;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, read_key_file};
 use crate::options::{ClientOptions, ClusterOptions};

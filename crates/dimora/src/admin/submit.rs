@@ -211,7 +211,7 @@ fn read_copies(paths: &[PathBuf], cluster: &ClusterFile) -> Result<Vec<SignedCom
 }
 
 /// Returns the operators whose signatures count for command `sequence`.
-fn find_operators(cluster: &ClusterFile, sequence: u64) -> &OperatorSet {
+pub fn find_operators(cluster: &ClusterFile, sequence: u64) -> &OperatorSet {
     let commands = cluster.updates().iter().map(|update| &update.command);
     let mut earlier = commands.filter(|command| command.sequence < sequence).rev();
     let last_set = earlier.find_map(|command| match &command.action {

@@ -1,13 +1,11 @@
 //! `dimora cluster init`: assembles the cluster file from the members' public keys.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use clap::Args;
-use dimora_gateway::import::{TableRow, read_table};
+use dimora_gateway::import::TableRow;
 use dimora_types::{
     AliasIndex, BankSpec, ClusterFile, ClusterSpec, NodeSpec, OperatorSet, PublicKey,
     RetentionRule, SecretKey,
@@ -16,6 +14,7 @@ use dimora_types::{
 use crate::duration::parse_retention_period;
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
 use crate::retention::RetentionOptions;
+use crate::table::{TableFile, parse_cell, parse_required_cell};
 
 const NODE_COLUMNS: &[&str] = &["public_key", "address", "region"];
 const BANK_COLUMNS: &[&str] = &[
@@ -109,63 +108,35 @@ impl InitOptions {
     }
 }
 
-/// Converts each row of a CSV file. `convert` also gets the directory of the file.
 fn read_rows<T>(
     path: &Path,
     columns: &'static [&'static str],
-    convert: fn(&TableRow, &Path) -> Result<T>,
+    convert: fn(&TableRow, &TableFile) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let context = || format!("cannot read CSV file {}", path.display());
     let directory = get_parent_directory(path);
     // A title may be any text, so only the name of a regular file is opened.
     let is_key = |cell: &str| {
         cell.parse::<PublicKey>().is_ok()
             || (directory.join(cell).is_file() && read_public_key(cell, directory).is_ok())
     };
-    let file = File::open(path).with_context(context)?;
-    let rows = read_table(file, columns, is_key).with_context(context)?;
-    let convert_row = |row: &TableRow| {
-        convert(row, directory).with_context(|| format!("{}, row {}", path.display(), row.number))
-    };
-    rows.iter().map(convert_row).collect()
+    let table = TableFile::read(path, columns, is_key)?;
+    table.convert_rows(|row| convert(row, &table))
 }
 
-fn parse_cell<T: FromStr<Err: Into<anyhow::Error>>>(
-    row: &TableRow,
-    column: &str,
-) -> Result<Option<T>> {
-    let value = row.get_cell(column).map(str::parse).transpose();
-    value.map_err(Into::into).context(column.to_owned())
-}
-
-fn parse_required_cell<T: FromStr<Err: Into<anyhow::Error>>>(
-    row: &TableRow,
-    column: &str,
-) -> Result<T> {
-    parse_cell(row, column)?.with_context(|| format!("{column} is missing"))
-}
-
-fn read_key_cell(row: &TableRow, directory: &Path) -> Result<PublicKey> {
-    read_public_key(
-        &parse_required_cell::<String>(row, "public_key")?,
-        directory,
-    )
-}
-
-fn convert_node_row(row: &TableRow, directory: &Path) -> Result<NodeSpec> {
+fn convert_node_row(row: &TableRow, table: &TableFile) -> Result<NodeSpec> {
     Ok(NodeSpec {
-        public_key: read_key_cell(row, directory)?,
+        public_key: table.read_key_cell(row)?,
         address: parse_required_cell(row, "address")?,
         region: parse_required_cell(row, "region")?,
     })
 }
 
-fn convert_bank_row(row: &TableRow, directory: &Path) -> Result<BankSpec> {
+fn convert_bank_row(row: &TableRow, table: &TableFile) -> Result<BankSpec> {
     Ok(BankSpec {
         name: parse_required_cell(row, "name")?,
         bic: parse_cell(row, "bic")?,
         member_id: row.parse_identifier("member_id")?,
-        public_key: read_key_cell(row, directory)?,
+        public_key: table.read_key_cell(row)?,
         balances: row.parse_amounts("balances")?,
         credit_limits: row.parse_amounts("credit_limits")?,
     })

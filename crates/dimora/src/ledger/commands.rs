@@ -11,8 +11,7 @@ use dimora_gateway::export::escape_formula;
 use dimora_ledger::CommandSummary;
 use dimora_storage::CopyScope;
 use dimora_types::{
-    AdminAction, BankId, ClusterFile, Currency, Digest, Directory, Height, OperatorSet, PublicKey,
-    SignedCommand,
+    AdminAction, BankId, ClusterFile, Currency, Digest, Height, PublicKey, SignedCommand,
 };
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use serde::Serialize;
@@ -20,7 +19,7 @@ use serde::Serialize;
 use super::format::{FormatOptions, ListItem, ListPrinter, format_csv_row};
 use super::period::PeriodOptions;
 use super::source::{CONCURRENT_QUERY_COUNT, LedgerSource, SourceOptions};
-use crate::admin::{describe_action, get_action_name};
+use crate::admin::{BankNames, describe_action, find_operators, get_action_name};
 use crate::output::{Output, format_time, get_bank_name};
 
 const UNAVAILABLE_DESCRIPTION: &str = "content not available";
@@ -131,17 +130,6 @@ fn find_signers(command: &SignedCommand, cluster: &ClusterFile) -> BTreeSet<Publ
     )
 }
 
-/// Returns the operators who could sign the command with number `sequence`.
-fn find_operators(cluster: &ClusterFile, sequence: u64) -> &OperatorSet {
-    let commands = cluster.updates().iter().rev().map(|update| &update.command);
-    let mut earlier_commands = commands.filter(|command| command.sequence < sequence);
-    let operators = earlier_commands.find_map(|command| match &command.action {
-        AdminAction::SetOperators(operators) => Some(operators),
-        _ => None,
-    });
-    operators.unwrap_or(cluster.genesis_directory().operators())
-}
-
 impl CommandRow {
     fn build(
         summary: CommandSummary,
@@ -150,21 +138,15 @@ impl CommandRow {
         source: &LedgerSource,
     ) -> Self {
         let directory = source.extract.directory();
-        let list_actions = || command.into_iter().map(|it| &it.action);
-        // A later command may have given these ids to other banks.
-        let unregistered_banks: BTreeSet<_> = list_actions()
-            .filter(|action| {
-                summary.error.is_some() && matches!(action, AdminAction::RegisterBank(_))
-            })
-            .filter_map(AdminAction::get_bank)
-            .collect();
-        let actions = list_actions().filter_map(|action| {
-            let affected = action
-                .get_bank()
-                .filter(|it| !unregistered_banks.contains(it));
-            let names = affected.map_or(&**source.cluster.genesis_directory(), |_| directory);
-            (bank.is_none() || bank == affected).then(|| ActionRow::build(action, affected, names))
-        });
+        let list_rows = |command: &SignedCommand| {
+            let names = BankNames::new(&command.action, directory);
+            let rows = command.action.list_actions().filter_map(|action| {
+                let affected = names.find_bank(action, summary.error.is_none());
+                let name = affected.map(|bank| get_bank_name(directory, bank));
+                (bank.is_none() || bank == affected).then(|| ActionRow::build(action, name, &names))
+            });
+            rows.collect()
+        };
         Self {
             sequence: summary.sequence,
             height: summary.height,
@@ -177,25 +159,25 @@ impl CommandRow {
             description: command.map_or(UNAVAILABLE_DESCRIPTION.to_owned(), |it| {
                 describe_action(&it.action, directory)
             }),
-            actions: actions.collect(),
+            actions: command.map(list_rows).unwrap_or_default(),
             reason: summary.error.map(|error| error.to_string()),
             digest: summary.digest,
             signers: (command.map(|it| find_signers(it, &source.cluster))).unwrap_or_default(),
-            is_complete: command.is_some(),
+            is_complete: command.is_some_and(|it| !it.action.is_redacted()),
         }
     }
 }
 
 impl ActionRow {
-    fn build(action: &AdminAction, bank: Option<BankId>, directory: &Directory) -> Self {
+    fn build(action: &AdminAction, bank: Option<String>, names: &BankNames) -> Self {
         let change = action.as_account_change();
         Self {
             action: get_action_name(action),
-            bank: bank.map(|bank| get_bank_name(directory, bank)),
+            bank,
             amount: change.map(|it| it.money.amount.format(it.money.currency)),
             currency: change.map(|it| it.money.currency),
             reference: change.and_then(|it| it.reference).map(|it| it.to_string()),
-            description: describe_action(action, directory),
+            description: names.describe_action(action),
         }
     }
 }

@@ -15,6 +15,7 @@ mod transfers;
 
 use clap::Subcommand;
 
+pub use self::figures::format_minor_units;
 pub use self::period::format_day;
 #[cfg(test)]
 pub use self::period::parse_day;

@@ -1,6 +1,7 @@
 //! The `dimora` binary, run as a user runs it, with real node processes on loopback.
 
 mod admin;
+mod admin_batch;
 mod bad_input;
 mod cluster_file;
 mod cursors;

@@ -2,9 +2,9 @@
 
 use std::io::Read;
 
-use dimora_types::{Label, Money};
+use dimora_types::{Amount, Label, Money, MoneyError};
 
-use super::decode::cell_forms::is_currency;
+use super::decode::cell_forms::{is_currency, is_number};
 use super::decode::header_search::{find_header_row, is_header, is_same_name};
 use super::decode::rows::{Row, RowReader};
 use super::parse::amount::parse_amount;
@@ -31,7 +31,7 @@ pub struct TableRow {
 struct TableCell {
     column: &'static str,
     text: String,
-    /// The next cell, if the delimiter before it can also be the separator of a list.
+    /// The next cell, unless either is quoted. The delimiter between them may belong to one value.
     continuation: Option<String>,
 }
 
@@ -63,7 +63,8 @@ impl TableRow {
         let amounts = name_field(column, self.parse_list(&cell.text))?;
         // A list has each currency once, so only other currencies can continue it.
         let is_other = |next: &Money| amounts.iter().all(|it| it.currency != next.currency);
-        if let Some(next) = &cell.continuation
+        if char::from(self.delimiter) == LIST_SEPARATOR
+            && let Some(next) = &cell.continuation
             && self
                 .parse_list(next)
                 .is_ok_and(|it| it.iter().all(is_other))
@@ -71,6 +72,36 @@ impl TableRow {
             return name_field(column, Err(Problem::SplitList(next.clone())));
         }
         Ok(amounts)
+    }
+
+    /// Parses an amount, which may be zero. Its currency stands beside it, or in `currency_column`.
+    pub fn parse_money(
+        &self,
+        column: &str,
+        currency_column: &str,
+    ) -> Result<Option<Money>, Problem> {
+        let Some(TableCell {
+            text, continuation, ..
+        }) = self.find_cell(column)
+        else {
+            return Ok(None);
+        };
+        if let Some(next) = continuation.clone().filter(|_| self.delimiter == b',')
+            && next.starts_with(|it: char| it.is_ascii_digit())
+            && is_number(&format!("{text},{next}"))
+        {
+            let amount = text.clone();
+            return Err(Problem::ShiftedAmount { amount, next });
+        }
+        let unit = Some(split_unit(text).1).filter(|unit| is_currency(unit));
+        let code = self.get_cell(currency_column).or(unit);
+        let currency = code.map_or(Err(Problem::Missing), |code| Ok(code.parse()?));
+        let currency = name_field(currency_column, currency)?;
+        let amount = match parse_amount(text, currency, self.delimiter, None) {
+            Err(Problem::Money(MoneyError::Zero)) => Amount::ZERO,
+            result => name_field(column, result)?,
+        };
+        Ok(Some(Money { amount, currency }))
     }
 
     fn parse_list(&self, list: &str) -> Result<Vec<Money>, Problem> {
@@ -179,9 +210,7 @@ fn parse_row(
             expected: columns,
         })?;
         name_field(column, check_formula_wrapper(text))?;
-        let can_continue = char::from(delimiter) == LIST_SEPARATOR
-            && !row.is_quoted(index)
-            && !row.is_quoted(index + 1);
+        let can_continue = !row.is_quoted(index) && !row.is_quoted(index + 1);
         cells.push(TableCell {
             column,
             text: text.to_owned(),

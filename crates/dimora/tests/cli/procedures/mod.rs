@@ -46,6 +46,7 @@ fn run_procedures(runner: Runner) {
     site.runner.run_block(&site.owners[1], "Watch", 0);
     site.execute_commands("Run a command", 1, 0);
     site.execute_commands("Actions", 0, 1);
+    execute_batch(&site);
     change_address(&site, 0);
     move_without_a_command(&site);
     upgrade_node(&site, 2);
@@ -79,6 +80,14 @@ fn found_cluster(site: &Site) {
     }
     site.found_ledger();
     runner.run_block(&owners[0], FOUNDING, 8);
+}
+
+fn execute_batch(site: &Site) {
+    const HEADING: &str = "Many actions in one command";
+    let block = site.runner.pages.use_block(HEADING, 0);
+    let path = site.ann.get_path(block.file_name.as_ref().unwrap());
+    std::fs::write(path, &block.text).unwrap();
+    site.execute_commands(HEADING, 1, 1);
 }
 
 fn wait_until_first_segment_is_removed(site: &Site, nodes: &[usize]) {
@@ -219,6 +228,7 @@ fn check_ledgers(site: &Site, payment_count: usize) {
         ("bank-a", 100_000_000 + funding_cents - payment_count),
         ("bank-b", 25_000_000 + payment_count),
         ("bank-c-2", 0),
+        ("bank-d", 50_000_000),
     ] {
         let script =
             format!("dimora account balance --json --cluster cluster.toml --key {key}.key");

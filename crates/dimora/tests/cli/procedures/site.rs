@@ -77,8 +77,10 @@ impl Site {
             banks,
             ..
         } = self;
-        let bank_keys =
-            ["bank-a", "bank-b", "bank-c", "bank-c-2", "cy", "di"].map(|name| (banks, name));
+        let bank_keys = [
+            "bank-a", "bank-b", "bank-c", "bank-c-2", "bank-d", "cy", "di",
+        ]
+        .map(|name| (banks, name));
         for (machine, name) in [(ann, "ann"), (ben, "ben")].into_iter().chain(bank_keys) {
             machine
                 .run(&format!("dimora keygen --output {name}.key"))
