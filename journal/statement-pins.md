@@ -29,6 +29,12 @@ that later ends there then has its start pinned after its end. It is refused, an
 starts there anyway repeats entries. Raising the lower pin at that point would heal a single chain, with the right dates. But a second
 reader that has already ended a statement at that pin would then lose entries with no error, so a pin never changes (argued).
 
+**A past end is never shortened.** A model that tested the pins on real nodes still lost an entry between two camt.053 statements with one
+shared bound, as 2d7b256 does. The nodes' clocks were 15 s slow and had not fallen, so a `--to` that had passed for the bank counted as open. The
+statement ended 15 s earlier with exit code 0, and the next started at the bound that the bank had asked for. A bank whose own clock is 15 s fast
+gets the same. Such a statement is now refused until ledger time reaches its end. Pinning that bound at once would also partition the
+account, but the ledger pins no future time. The cost is that a bank with a fast clock must omit `--to` to end a statement now.
+
 **Missing entries.** The error named a start time from the nodes' bound on a pruned entry. That was in the future after fast clocks, and
 late between two losses. It now names a range of sequence numbers, which a search at doubling distances finds.
 

@@ -73,6 +73,13 @@ pub enum ClientError {
         lead.as_secs()
     )]
     FastLedgerTime { lead: Duration },
+    /// A period has ended by the client's clock, and ledger time has not reached its end within the timeout.
+    #[error(
+        "the period has ended by this host's clock, but ledger time is {} s before its end; try again \
+         then with the same `to`, or omit `to` for a statement that ends now",
+        remaining.as_secs()
+    )]
+    PeriodEndNotReached { remaining: Duration },
     /// The ledger ordered the request and ignored it.
     #[error("the ledger ignored the request ({0}): {description}", description = .0.description())]
     Failed(RequestFailure),
@@ -130,6 +137,7 @@ impl ClientError {
             | Self::TooManyPending { .. }
             | Self::SlowLedgerTime { .. }
             | Self::FastLedgerTime { .. }
+            | Self::PeriodEndNotReached { .. }
             | Self::UnsteadyLedgerTime
             | Self::Closed => ClientErrorKind::Retryable,
             Self::Incompatible { .. }
@@ -197,6 +205,7 @@ impl ClientError {
             Self::Refused(_) | Self::PeriodPruned { .. } | Self::CursorPruned { .. } => "refused",
             Self::SlowLedgerTime { .. }
             | Self::FastLedgerTime { .. }
+            | Self::PeriodEndNotReached { .. }
             | Self::UnsteadyLedgerTime => "period_open",
             Self::RolledBack { .. } => "rolled_back",
             Self::Failed(failure) => failure.as_str(),

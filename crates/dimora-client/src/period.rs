@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{Bound, Currency, PinRequest, Timestamp};
 use tokio::time::{Instant, sleep};
 
-use crate::client::Client;
+use crate::client::{Client, read_wall_clock};
 use crate::cursor::Cursor;
 use crate::error::ClientError;
 use crate::pins::{BoundCount, TimeBounds};
@@ -119,6 +119,9 @@ impl Client {
     /// Like [`Self::open_period`], but a period without an end, or with one in the future, ends just after
     /// its read. That time is pinned, so the next period can start at [`PeriodReader::end_time`]. Only a
     /// selection with `through` gets no such time.
+    ///
+    /// A `to` that has passed by the client's clock is never shortened, since the caller will start the next
+    /// period there. If ledger time is too far behind, the call fails with [`ClientError::PeriodEndNotReached`].
     pub async fn open_pinned_period(
         &self,
         currency: Currency,
@@ -129,6 +132,10 @@ impl Client {
             let mut period = self.open_period(currency, selection).await?;
             if period.end_time.is_some() || selection.through.is_some() {
                 return Ok(period);
+            }
+            if let Some(to) = selection.to.filter(|to| *to <= read_wall_clock()) {
+                let remaining = to.duration_since(period.statement.time());
+                return Err(ClientError::PeriodEndNotReached { remaining });
             }
             let end = Bound {
                 time: period

@@ -119,6 +119,31 @@ async fn consecutive_camts_are_complete_if_only_the_clock_of_the_client_is_wrong
     }
 }
 
+/// Time does not fall here, so only the client's clock shows that the caller expects a whole period.
+#[tokio::test]
+async fn period_that_has_ended_for_the_client_is_not_shortened_under_slow_clocks() {
+    let mock = MockCluster::start().await;
+    mock.set_clock_lag(2 * MINUTE);
+    let client = mock.create_client(1);
+    add_entry(&client, 1).await;
+    let past = select_period(None, Some(read_wall_clock().saturating_sub(MINUTE)));
+    let result = client.open_pinned_period(Currency::EUR, &past).await;
+    assert!(
+        matches!(result, Err(ClientError::PeriodEndNotReached { .. })),
+        "{:?}",
+        result.map(|period| period.end_time())
+    );
+    let future = select_period(None, Some(read_wall_clock().saturating_add(HOUR)));
+    let period = client.open_pinned_period(Currency::EUR, &future).await;
+    assert!(period.unwrap().end_time() < past.to);
+
+    add_entry(&client, 2).await;
+    mock.set_clock_lag(Duration::from_secs(55));
+    let period = client.open_pinned_period(Currency::EUR, &past).await;
+    let period = period.unwrap();
+    assert_eq!((period.last_sequence(), period.end_time()), (2, past.to));
+}
+
 #[tokio::test]
 async fn period_is_complete_while_the_clocks_of_the_nodes_and_the_client_are_slow() {
     let mock = MockCluster::start().await;
