@@ -14,8 +14,8 @@
 //! A driver passes one input to a `handle_*` method, carries out what the `poll_*` method returns
 //! until that is `None`, and calls `handle_tick` at `poll_deadline`.
 //!
-//! All requests of one submitter go to one shard. The shards of a node share nothing but one
-//! [`ServiceLimits`], so each can run on its own thread, and a single shard can serve every bank.
+//! All requests of one submitter go to the shard that [`ShardId::find_owner`] names. The shards of a
+//! node share nothing but one [`ServiceLimits`], so each can run on its own thread.
 //!
 //! Invariant: each connection that waits for an admitted request gets a receipt or a refusal.
 //! A refusal is never an outcome: the request may still settle.
@@ -30,6 +30,7 @@ mod pending;
 mod receipts;
 mod recent_receipts;
 mod shard;
+mod shard_id;
 mod share;
 mod share_controller;
 mod submission;
@@ -46,6 +47,7 @@ pub use limit::Limit;
 pub use limits::{BankLimits, QueueDelays, ServiceLimits};
 pub use receipts::{CertifiedBlock, Receipts};
 pub use shard::{Origin, ServiceShard};
+pub use shard_id::ShardId;
 pub use share_controller::ShareController;
 pub use submission::Submission;
 pub use token_bucket::TokenBucket;

@@ -8,11 +8,11 @@
 //! The shards' tables have one capacity together. Shards that admit at the same instant can exceed
 //! it by one request each.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use dimora_types::{Digest, Refusal, SignedRequest, Submitter};
+use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
 
 use crate::effect::ConnectionId;
@@ -40,8 +40,8 @@ pub struct PendingRequest {
 impl PendingTable {
     pub fn new(limits: &ServiceLimits) -> Self {
         Self {
-            requests: HashMap::new(),
-            member_bytes: HashMap::new(),
+            requests: HashMap::default(),
+            member_bytes: HashMap::default(),
             limits: limits.clone(),
         }
     }

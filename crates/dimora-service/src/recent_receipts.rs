@@ -1,18 +1,23 @@
 //! The receipts of the last blocks, which answer a resend of a request that has been executed.
 //!
 //! Ordering it again would mark a first attempt as a duplicate whenever its entry node stops. The
-//! key is the request's digest, which each call's nonce makes new. The index is filled only when a
-//! resend arrives.
+//! key is the request's digest, which each call's nonce makes new.
+//!
+//! Only the outcomes of a member that resends are indexed by digest. To find those without a scan,
+//! each outcome links to the previous one of its member. A **position** counts the outcomes that were
+//! recorded before.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_storage::ExecutedBlock;
-use dimora_types::{Digest, Height, Outcome};
+use dimora_types::{Digest, Outcome, SignedRequest, Submitter};
+use foldhash::HashMap;
 
 use crate::limit::Limit;
 use crate::receipts::{CertifiedBlock, Receipts};
+use crate::shard_id::ShardId;
 
 /// A client first resends within 500 ms, and goes on until its timeout, which is 10 s by default.
 const MIN_RETENTION: Duration = Duration::from_secs(2);
@@ -30,39 +35,96 @@ struct RecentBlock {
     /// The memory of `block`, in outcomes of one transfer.
     outcome_count: usize,
     certified_at: Instant,
+    first_position: u64,
+    /// For each outcome, how far back the previous unindexed one of its member is, if there is one.
+    links: Vec<Option<NonZeroU32>>,
+    /// The outcomes that have been added to the index.
+    indexed_outcomes: Vec<u32>,
 }
 
 pub struct RecentReceipts {
     /// In the order of certification.
     blocks: VecDeque<RecentBlock>,
-    /// The number of leading `blocks` that are in `positions`.
-    indexed_count: usize,
-    /// The height and the index of each request's first outcome.
-    positions: HashMap<Digest, (Height, usize)>,
+    shard: ShardId,
+    next_position: u64,
+    /// The position of each member's last outcome, unless that is in `positions`. It may be that of
+    /// a dropped block.
+    last_unindexed: HashMap<Submitter, u64>,
+    /// The position of each indexed request's first outcome.
+    positions: HashMap<Digest, u64>,
     /// The sum over `blocks`. All shards hold the same blocks, and set the usage of `limit` to it.
     outcome_count: usize,
     limit: Limit,
 }
 
 impl RecentReceipts {
-    pub fn new(limit: Limit) -> Self {
+    pub fn new(shard: ShardId, limit: Limit) -> Self {
         Self {
             blocks: VecDeque::new(),
-            indexed_count: 0,
-            positions: HashMap::new(),
+            shard,
+            next_position: 0,
+            last_unindexed: HashMap::default(),
+            positions: HashMap::default(),
             outcome_count: 0,
             limit,
         }
     }
 
     pub fn record_block(&mut self, block: Arc<CertifiedBlock>, now: Instant) {
-        let outcome_count = measure_outcomes(&block.executed);
+        let first_position = self.next_position;
+        let mut links = Vec::with_capacity(block.executed.outcomes.len());
+        let mut outcome_count = 0;
+        for outcome in &block.executed.outcomes {
+            links.push(self.link_outcome(outcome.submitter));
+            outcome_count += measure_outcome(&outcome.outcome);
+        }
         self.outcome_count += outcome_count;
         self.blocks.push_back(RecentBlock {
             block,
             outcome_count,
             certified_at: now,
+            first_position,
+            links,
+            indexed_outcomes: Vec::new(),
         });
+        self.drop_old_blocks(now);
+    }
+
+    pub fn find_receipt(&mut self, request: &SignedRequest) -> Option<Receipts> {
+        self.index_member(request.submitter());
+        let position = *self.positions.get(&request.digest())?;
+        let (recent, index) = find_outcome(&mut self.blocks, position)?;
+        Some(Receipts {
+            block: recent.block.clone(),
+            outcome_indexes: vec![index],
+        })
+    }
+
+    /// Gives an outcome of `submitter` the next position, and returns its link.
+    fn link_outcome(&mut self, submitter: Submitter) -> Option<NonZeroU32> {
+        let position = self.next_position;
+        self.next_position += 1;
+        if !self.shard.owns_member(submitter) {
+            return None;
+        }
+        let previous_position = self.last_unindexed.insert(submitter, position)?;
+        NonZeroU32::new(u32::try_from(position - previous_position).ok()?)
+    }
+
+    fn index_member(&mut self, submitter: Submitter) {
+        let mut next = self.last_unindexed.remove(&submitter);
+        while let Some(position) = next
+            && let Some((recent, index)) = find_outcome(&mut self.blocks, position)
+        {
+            let digest = recent.block.executed.outcomes[index].request_digest;
+            let first_position = self.positions.entry(digest).or_insert(position);
+            *first_position = position.min(*first_position);
+            recent.indexed_outcomes.push(index as u32);
+            next = recent.links[index].map(|distance| position - u64::from(distance.get()));
+        }
+    }
+
+    fn drop_old_blocks(&mut self, now: Instant) {
         while let Some(oldest) = self.blocks.front() {
             let retention = if self.outcome_count > MAX_EXTENDED_OUTCOME_COUNT {
                 MIN_RETENTION
@@ -77,6 +139,14 @@ impl RecentReceipts {
             self.drop_oldest_block();
         }
         self.limit.set_usage(self.outcome_count);
+        // A hostile lane can name any number of submitters. This removes at least half of the entries.
+        if self.last_unindexed.len() > 2 * self.outcome_count {
+            let first_position =
+                (self.blocks.front()).map_or(self.next_position, |it| it.first_position);
+            self.last_unindexed
+                .retain(|_, position| *position >= first_position);
+            self.last_unindexed.shrink_to_fit();
+        }
     }
 
     fn drop_oldest_block(&mut self) {
@@ -84,42 +154,31 @@ impl RecentReceipts {
             return;
         };
         self.outcome_count -= oldest.outcome_count;
-        if self.indexed_count > 0 {
-            self.indexed_count -= 1;
-            for outcome in &oldest.block.executed.outcomes {
-                self.positions.remove(&outcome.request_digest);
-            }
+        for index in oldest.indexed_outcomes {
+            let outcome = &oldest.block.executed.outcomes[index as usize];
+            self.positions.remove(&outcome.request_digest);
         }
     }
 
-    pub fn find_receipt(&mut self, request_digest: &Digest) -> Option<Receipts> {
-        for RecentBlock { block, .. } in self.blocks.range(self.indexed_count..) {
-            for (index, outcome) in block.executed.outcomes.iter().enumerate() {
-                let position = (block.executed.header.height, index);
-                self.positions
-                    .entry(outcome.request_digest)
-                    .or_insert(position);
-            }
-        }
-        self.indexed_count = self.blocks.len();
-        let &(height, index) = self.positions.get(request_digest)?;
-        let recent = self
-            .blocks
-            .iter()
-            .rfind(|it| it.block.executed.header.height == height)?;
-        Some(Receipts {
-            block: recent.block.clone(),
-            outcome_indexes: vec![index],
-        })
+    /// Returns the numbers of indexed requests and of members with unindexed outcomes.
+    #[cfg(test)]
+    pub fn count_entries(&self) -> (usize, usize) {
+        (self.positions.len(), self.last_unindexed.len())
     }
 }
 
-/// Returns the memory of `block`, in outcomes of one transfer.
-fn measure_outcomes(block: &ExecutedBlock) -> usize {
-    let outcomes = block.outcomes.iter();
-    outcomes.map(|it| measure_outcome(&it.outcome)).sum()
+/// Returns the block of the outcome at `position` and its index there, unless that block is dropped.
+fn find_outcome(
+    blocks: &mut VecDeque<RecentBlock>,
+    position: u64,
+) -> Option<(&mut RecentBlock, usize)> {
+    let block_count = blocks.partition_point(|it| it.first_position <= position);
+    let recent = blocks.get_mut(block_count.checked_sub(1)?)?;
+    let index = (position - recent.first_position) as usize;
+    Some((recent, index))
 }
 
+/// Returns the memory of `outcome`, in outcomes of one transfer.
 fn measure_outcome(outcome: &Outcome) -> usize {
     let count = match outcome {
         Outcome::Transfers(results) => results.len().div_ceil(OUTCOME_RESULT_COUNT),
@@ -132,7 +191,7 @@ fn measure_outcome(outcome: &Outcome) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use dimora_types::{Timestamp, decode, encode};
+    use dimora_types::{Height, Timestamp, decode, encode};
 
     use super::*;
 

@@ -1,10 +1,11 @@
 //! The state machine that admits the requests of some banks, and routes their answers.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_types::{Digest, PublicKey, Refusal, ReplicaStatus, SignedRequest};
+use foldhash::{HashMap, HashSet};
 
 use crate::block_matcher::FinishedBlock;
 use crate::effect::{ConnectionId, Effect};
@@ -14,6 +15,7 @@ use crate::member::Member;
 use crate::pending::{PENDING_TIMEOUT, PendingTable};
 use crate::receipts::{CertifiedBlock, Receipts};
 use crate::recent_receipts::RecentReceipts;
+use crate::shard_id::ShardId;
 use crate::submission::Submission;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,13 +45,13 @@ pub struct ServiceShard {
 }
 
 impl ServiceShard {
-    pub fn new(limits: &ServiceLimits, now: Instant) -> Self {
+    pub fn new(id: ShardId, limits: &ServiceLimits, now: Instant) -> Self {
         Self {
             limits: limits.clone(),
-            members: HashMap::new(),
-            connections: HashSet::new(),
+            members: HashMap::default(),
+            connections: HashSet::default(),
             pending: PendingTable::new(limits),
-            recent_receipts: RecentReceipts::new(limits.recent_outcomes.clone()),
+            recent_receipts: RecentReceipts::new(id, limits.recent_outcomes.clone()),
             next_expiry_at: now + EXPIRY_INTERVAL,
             effects: VecDeque::new(),
         }
@@ -76,7 +78,7 @@ impl ServiceShard {
             member.charge_restricted(&request, now)?;
         }
         member.charge_request(&request, env.get_certification_time(), now)?;
-        if is_resend && let Some(receipts) = self.recent_receipts.find_receipt(&request.digest()) {
+        if is_resend && let Some(receipts) = self.recent_receipts.find_receipt(&request) {
             (self.effects).push_back(Effect::SendReceipts(origin.connection, receipts));
             return Ok(());
         }
@@ -173,6 +175,11 @@ impl ServiceShard {
         let mut receipt_times = Vec::new();
         let mut indexes_by_connection: BTreeMap<ConnectionId, Vec<usize>> = BTreeMap::new();
         for (index, outcome) in block.executed.outcomes.iter().enumerate() {
+            // Any lane can carry a pending request, since its bank may have resent it. Most outcomes
+            // are those of other nodes' banks, and the table of members is small enough for the cache.
+            if !self.pending.has_member(outcome.submitter) {
+                continue;
+            }
             let Some(request) = self.pending.remove_request(&outcome.request_digest) else {
                 continue;
             };

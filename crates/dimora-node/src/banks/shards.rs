@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use dimora_service::{
     ConnectionId, Effect, Environment, FinishedBlock, KeyChecks, Origin, ServiceLimits,
-    ServiceShard, ShareController,
+    ServiceShard, ShardId, ShareController,
 };
 use dimora_types::{Directory, NodeMessage, Refusal, SignedRequest, Submitter};
 use parking_lot::{Mutex, RwLock};
@@ -52,7 +52,7 @@ impl Shards {
         Arc::new(Self {
             context: context.clone(),
             verification_queue,
-            shards: vec![ServiceShard::new(&limits, Instant::now()).into()],
+            shards: vec![ServiceShard::new(ShardId::SINGLE, &limits, Instant::now()).into()],
             limits,
             outboxes: RwLock::default(),
         })

@@ -13,8 +13,8 @@ use dimora_types::{
 use tempfile::TempDir;
 
 use crate::{
-    BankLimits, BlockMatcher, ConnectionId, Effect, Environment, KeyChecks, Limit, Origin,
-    QueueDelays, ServiceLimits, ServiceShard, ShareController,
+    BankLimits, BlockMatcher, CertifiedBlock, ConnectionId, Effect, Environment, KeyChecks, Limit,
+    Origin, QueueDelays, ServiceLimits, ServiceShard, ShardId, ShareController,
 };
 
 pub const BANK_COUNT: u32 = 200;
@@ -85,7 +85,7 @@ impl Fixture {
             },
             directory,
             status: create_voting_status(),
-            shard: ServiceShard::new(&limits, now),
+            shard: ServiceShard::new(ShardId::SINGLE, &limits, now),
             matcher: BlockMatcher::new(&limits),
             controller: ShareController::new(&limits, now),
             limits,
@@ -169,13 +169,23 @@ impl Fixture {
     /// Executes the next block, and returns the certificate that it may get.
     pub fn execute_block(&mut self, requests: &[&Arc<SignedRequest>]) -> Arc<BlockCertificate> {
         let executed = self.run_executor(requests);
-        let certificate = BlockCertificate {
-            header: executed.header,
-            replies: Vec::new(),
-        };
+        let certificate = create_certificate(&executed);
         self.matcher.handle_execution(executed, self.now);
         self.dispatch_blocks();
-        Arc::new(certificate)
+        certificate
+    }
+
+    /// Executes the next block without passing it to the matcher.
+    pub fn create_certified_block(
+        &mut self,
+        requests: &[&Arc<SignedRequest>],
+    ) -> Arc<CertifiedBlock> {
+        let executed = self.run_executor(requests);
+        let certificate = create_certificate(&executed);
+        Arc::new(CertifiedBlock {
+            executed,
+            certificate,
+        })
     }
 
     pub fn certify_block(&mut self, certificate: Arc<BlockCertificate>) {
@@ -242,6 +252,13 @@ pub fn expect_refusal(request: &SignedRequest, refusal: Refusal) -> Event {
 
 pub fn get_bank_key(bank: u32) -> PublicKey {
     derive_test_key(Submitter::Bank(BankId(bank))).public_key()
+}
+
+fn create_certificate(block: &ExecutedBlock) -> Arc<BlockCertificate> {
+    Arc::new(BlockCertificate {
+        header: block.header,
+        replies: Vec::new(),
+    })
 }
 
 fn convert_effect(effect: Effect) -> Vec<Event> {

@@ -1,9 +1,14 @@
 //! A resend of an executed request gets the receipt of its first execution.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
 use super::fixture::{Event, Fixture, expect_receipt};
-use crate::{Limit, ServiceShard};
+use crate::recent_receipts::RecentReceipts;
+use crate::{Limit, ServiceShard, ShardId};
 
 #[test]
 fn resend_gets_the_first_receipt_even_if_certificates_arrive_between_resends() {
@@ -44,7 +49,7 @@ fn resend_is_ordered_again_after_30_s() {
 fn oldest_block_is_dropped_at_the_limit_on_outcomes() {
     let mut fixture = Fixture::new();
     fixture.limits.recent_outcomes = Limit::new(2);
-    fixture.shard = ServiceShard::new(&fixture.limits, fixture.now);
+    fixture.shard = ServiceShard::new(ShardId::SINGLE, &fixture.limits, fixture.now);
     let requests = [(); 3].map(|()| fixture.sign_transfers(1, 1));
     for request in &requests {
         fixture.settle_block(&[request]);
@@ -59,4 +64,70 @@ fn oldest_block_is_dropped_at_the_limit_on_outcomes() {
     ];
     assert_eq!(fixture.take_events(), expected);
     assert_eq!(fixture.limits.recent_outcomes.usage(), 2);
+}
+
+#[test]
+fn resend_indexes_only_the_outcomes_of_its_bank() {
+    let mut fixture = Fixture::new();
+    let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(100));
+    let requests = [1, 2, 2, 1, 3, 2].map(|payer| fixture.sign_transfers(payer, 1));
+    recent.record_block(
+        fixture.create_certified_block(&requests.each_ref()),
+        fixture.now,
+    );
+    assert_eq!(recent.count_entries(), (0, 3));
+    assert!(recent.find_receipt(&requests[0]).is_some());
+    assert_eq!(recent.count_entries(), (2, 2));
+}
+
+#[test]
+fn members_of_dropped_blocks_leave_no_entries_behind() {
+    let mut fixture = Fixture::new();
+    let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(4));
+    for payer in 1..=50 {
+        let request = fixture.sign_transfers(payer, 1);
+        recent.record_block(fixture.create_certified_block(&[&request]), fixture.now);
+        if payer % 2 == 0 {
+            assert!(recent.find_receipt(&request).is_some());
+        }
+        let (request_count, member_count) = recent.count_entries();
+        assert!(request_count <= 2 && member_count <= 8);
+    }
+}
+
+#[test]
+fn each_shard_finds_what_a_scan_of_the_retained_blocks_finds() {
+    const MAX_OUTCOME_COUNT: usize = 40;
+    let mut fixture = Fixture::new();
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let shard_count = NonZeroUsize::new(3).unwrap();
+    let mut shards: Vec<_> = ShardId::list_all(shard_count)
+        .map(|id| RecentReceipts::new(id, Limit::new(MAX_OUTCOME_COUNT)))
+        .collect();
+    // Each request with the height and the index of its outcome.
+    let mut outcomes = Vec::new();
+    let mut first_retained = 0;
+    for height in 1..=100 {
+        let requests: Vec<_> = (0..random.random_range(1..12))
+            .map(|_| fixture.sign_transfers(random.random_range(1..10), 1))
+            .collect();
+        let block = fixture.create_certified_block(&Vec::from_iter(&requests));
+        for shard in &mut shards {
+            shard.record_block(block.clone(), fixture.now);
+        }
+        let indexed = requests.into_iter().enumerate();
+        outcomes.extend(indexed.map(|(index, request)| (request, height, index)));
+        while outcomes.len() - first_retained > MAX_OUTCOME_COUNT || outcomes[first_retained].2 > 0
+        {
+            first_retained += 1;
+        }
+        let candidates = &outcomes[outcomes.len().saturating_sub(2 * MAX_OUTCOME_COUNT)..];
+        for (request, height, index) in candidates.sample(&mut random, 3) {
+            let shard = &mut shards[ShardId::find_owner(request.submitter(), shard_count).index()];
+            let actual = (shard.find_receipt(request))
+                .map(|it| (it.block.executed.header.height, it.outcome_indexes[0]));
+            let expected = (*height >= outcomes[first_retained].1).then_some((*height, *index));
+            assert_eq!(actual, expected);
+        }
+    }
 }

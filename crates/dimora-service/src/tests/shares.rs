@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::fixture::Fixture;
-use crate::{BankLimits, ServiceShard};
+use crate::{BankLimits, ServiceShard, ShardId};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -52,13 +52,13 @@ fn each_bank_gets_half_of_what_is_free() {
 fn shards_have_one_capacity() {
     let mut fixture = create_table(20);
     assert_eq!(fixture.count_admitted(1, 30), 10);
-    fixture.shard = ServiceShard::new(&fixture.limits, fixture.now);
+    fixture.shard = ServiceShard::new(ShardId::SINGLE, &fixture.limits, fixture.now);
     assert_eq!(fixture.count_admitted(2, 30), 5);
 }
 
 #[test]
 fn shards_have_one_share() {
     let mut fixture = create_congestion();
-    fixture.shard = ServiceShard::new(&fixture.limits, fixture.now);
+    fixture.shard = ServiceShard::new(ShardId::SINGLE, &fixture.limits, fixture.now);
     assert_eq!(fixture.count_admitted(2, 400), 240);
 }
