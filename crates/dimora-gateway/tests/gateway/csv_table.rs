@@ -69,6 +69,10 @@ fn damaged_row_is_refused() {
         ),
         ("N,k1,NORTDEFF,101,5000.00 EUR", "the row has 5 cells"),
         ("N,k1,NORTDEFF,900 EUR,5000.00 EUR,", "is an amount"),
+        ("N,k1,,EUR 900.50,5000.00 EUR,", "is an amount"),
+        ("N,k1,,\"900,50 EUR\",5000.00 EUR,", "is an amount"),
+        ("N,k1,,900 EUR;5 USD,5000.00 EUR,", "is an amount"),
+        ("N,k1,,101,EUR 1,250.00 EUR", "may have split"),
         ("N,k1,,1.23457E+11,,", "has rounded"),
         ("N,k1,,101,900.00 GBp,", "minor unit"),
         ("N,k1,,101,\"1,250 EUR\",", "ambiguous"),
@@ -89,6 +93,14 @@ fn damaged_row_is_refused() {
             format!("{header}\nN,k1,,,9 EUR,5 USD\n").replace(',', ";"),
             "may continue this list",
         ),
+        (
+            format!("{header}\nN,k1,,,1.000 KWD,\n").replace(',', ";"),
+            "append a zero to the decimals",
+        ),
+        (
+            "name,public_key,balances,member_id\nN,k1,EUR 1,250\n".to_owned(),
+            "may have split",
+        ),
     ] {
         let error = read_banks(&input).expect_err(&input);
         assert!(error.to_string().contains(cause), "{error}");
@@ -104,6 +116,10 @@ fn row_with_one_reading_is_accepted() {
         .unwrap()
     };
     assert_eq!(read("N;k1\nS;k2;007;0 EUR;"), ["", "007|balances 0.00 EUR"]);
+    assert_eq!(
+        read("N;k1;CAD001;0,00 EUR;\nS;k2;;1.2550 KWD;"),
+        ["CAD001|balances 0.00 EUR", "balances 1.255 KWD"]
+    );
     assert_eq!(read("N;k1;1\nS;k2;2"), ["1", "2"]);
     assert_eq!(
         read("N;k1;;1.250,50 EUR;EUR 40\nS;k2;;\"9 EUR\";5 USD"),

@@ -7,6 +7,7 @@
 mod decode;
 mod parse;
 mod table;
+mod table_row;
 pub(super) mod validate;
 
 use std::cmp::Ordering;
@@ -16,7 +17,8 @@ use dimora_types::Timestamp;
 
 use self::decode::rows::RowReader;
 pub use self::parse::header::{Header, find_header};
-pub use self::table::{TableRow, read_table};
+pub use self::table::read_table;
+pub use self::table_row::TableRow;
 use self::validate::Validator;
 use super::agent_check::AgentCheck;
 use super::error::{ImportError, Location, Problem};
