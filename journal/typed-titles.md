@@ -27,3 +27,5 @@ Dry runs on generated files of three rows, under 37 labels with 11 spellings of 
 No file that 2d7b256 refused for its total is paid. The 293 have a whole number without a currency after an unknown label or inside a sentence, or a count that is too low after a phrase. The newly refused titles are `Version 2.10`, `Time 10.30`, `Balance: 9,000.00`, `Account 12345678 EUR`, `Salaries in arrears`, `Payments in batches` and `Amounts in EUR only`.
 
 **Still refused:** `Export version 4.2.28`, which is also a German date.
+
+**Narrowed afterwards.** Of 175 further titles that another model wrote to be near these rules, 48 were newly refused. Those whose number has another type now pass: `19,00 %`, `20270108 EUR`, `08.01.2027 um 14.30`, and the postcode in `Postbus 12 Leiden 2300`. The others have the form of a total or a unit.

@@ -179,6 +179,7 @@ fn future_date_is_recognised_by_its_form_in_any_language() {
     }
     for title in [
         "Budget YYYY",
+        "Postbus 12 Leiden 2300",
         "Plan for February YYYY",
         "2020-01-08 batch YYYY",
         "Zeitraum 1. Januar 2020 bis 31. Januar YYYY",

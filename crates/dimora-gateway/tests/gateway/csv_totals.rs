@@ -299,3 +299,25 @@ fn other_amount_in_a_title_is_refused_unless_its_label_is_ignored() {
         import_with_options(input, &options).expect(title);
     }
 }
+
+#[test]
+fn percentage_date_or_time_in_a_title_is_no_amount() {
+    let build = |title| format!("\"{title}\"\n{TABLE}");
+    for title in [
+        "VAT 19,00 %",
+        "Payments 20210108 EUR",
+        "Exported 08.01.2021 um 14.30 Uhr",
+        "Exported 2021-01-08 14.30",
+    ] {
+        assert_eq!(import_file(build(title)).len(), 2, "{title}");
+    }
+    for title in [
+        "Totaal: 20210108 EUR",
+        "Payments 20211308 EUR",
+        "Totaal 08.01.2021: 14.30",
+        "Totaal 08.01.2021 14.30 EUR",
+        "Totaal 08.01.2021 14.70",
+    ] {
+        assert_refused(build(title), "the total of the rows is");
+    }
+}

@@ -17,6 +17,8 @@ use crate::import::words::{is_listed, split_words};
 const DATE_LABEL_WORDS: &str = "date datum value valuta execution execute settlement due on";
 /// A later number is a postcode or a batch number.
 const MAX_YEAR: i16 = 2999;
+/// After a word that is not known to be a month, so is a year that is further ahead than this.
+const MAX_YEAR_LEAD: i16 = 10;
 
 /// The orders of a day, a month and a year with words among them, as in `15th of February 2028`,
 /// `Feb 15, 2028`, `2028-Feb-15` and `2028年2月15日`.
@@ -148,6 +150,7 @@ fn read_worded_date(title: &str, parts: &Captures<'_>, today: Date) -> Option<Da
         Some(month) => month,
         // Any word between a day and a year may be a month, and January is the earliest.
         None if is_between_numbers
+            && year <= today.year() + MAX_YEAR_LEAD
             && !found.as_str().contains(',')
             && !is_currency_word(month_text) =>
         {

@@ -2,8 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use jiff::civil::{Date, Time};
+
 use super::tokens::{Token, TokenKind, list_values};
 use super::total_labels::{LabelKind, classify_label, has_total_word};
+use crate::import::date_text::parse_date;
 
 /// Limits the cells of one number, as in `1,250,000.00`.
 pub const MAX_NUMBER_PART_COUNT: usize = 6;
@@ -53,7 +56,7 @@ impl TitleNumbers<'_> {
         let token = &self.tokens[index];
         let is_in_total = has_total_word(phrase);
         let unit = self.find_unit(index, is_in_total);
-        // `v2.10` and `19.00%` are no amounts.
+        // `v2.10` and `2.10a` are no amounts.
         let is_attached = |it: usize| {
             self.tokens
                 .get(it)
@@ -61,14 +64,11 @@ impl TitleNumbers<'_> {
         };
         let is_part_of_word = (is_attached(index) && self.is_kind(index - 1, TokenKind::Word))
             || (is_attached(index + 1) && self.is_kind(index + 1, TokenKind::Word));
-        let is_year = token
-            .text
-            .parse()
-            .is_ok_and(|it| self.recent_years.contains(&it))
-            && !token.gap.contains(':');
+        let is_percentage = (self.tokens.get(index + 1)).is_some_and(|next| next.text == "%");
         let decimal_count = (token.text.rsplit_once(['.', ','])).map_or(0, |it| it.1.len());
         let kind = match unit {
-            _ if is_year => return None,
+            _ if is_percentage || self.is_recent_date(token) => return None,
+            None if !is_in_total && self.is_time_after_date(index) => return None,
             _ if has_cents(token) && is_in_total => TotalKind::Amount,
             _ if is_part_of_word => return None,
             Some(_) => TotalKind::Amount,
@@ -83,6 +83,25 @@ impl TitleNumbers<'_> {
             unit: unit.map_or("", |it| self.tokens[it].text).to_owned(),
             values: self.list_joined_values(index),
         })
+    }
+
+    /// Recognises `2027` and `20270108`, unless they are the value of a label.
+    fn is_recent_date(&self, token: &Token<'_>) -> bool {
+        let year = match token.text.len() {
+            8 => Date::strptime("%Y%m%d", token.text).ok().map(Date::year),
+            _ => token.text.parse().ok(),
+        };
+        year.is_some_and(|it| self.recent_years.contains(&it)) && !token.gap.contains(':')
+    }
+
+    /// Recognises the time in `08.01.2027 14.30` and `08.01.2027 um 14.30 Uhr`.
+    fn is_time_after_date(&self, index: usize) -> bool {
+        let is_after_date = |date_index: usize| {
+            parse_date(self.tokens[date_index].text).is_ok()
+                && !(self.tokens[date_index + 1..=index].iter()).any(|it| it.starts_field)
+        };
+        Time::strptime("%H.%M", self.tokens[index].text).is_ok()
+            && (index.saturating_sub(2)..index).any(is_after_date)
     }
 
     /// Returns the index of the currency of the number at `index`.
