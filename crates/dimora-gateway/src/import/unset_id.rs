@@ -3,21 +3,23 @@
 
 use super::error::Problem;
 
-/// What programming languages, databases and ISO 20022 write for a missing value.
-const NULL_WORDS: [&str; 10] = [
+/// What programming languages, databases and ISO 20022 write for a missing value, without
+/// separators.
+const NULL_WORDS: [&str; 9] = [
     "null",
     "nil",
     "none",
     "nan",
     "na",
-    "n/a",
     "undefined",
     "false",
     "notprovided",
-    "object object",
+    "objectobject",
 ];
 /// A padded counter can start at 0, and has at most the 20 digits of a 64-bit number.
 const MAX_COUNTER_LENGTH: usize = 20;
+/// `urn:uuid:` without its separators.
+const URN_PREFIX: &str = "urnuuid";
 
 pub(super) fn check_assigned(text: &str) -> Result<(), Problem> {
     if text.is_empty() {
@@ -32,18 +34,22 @@ pub(super) fn check_assigned(text: &str) -> Result<(), Problem> {
 }
 
 pub(super) fn is_unset(text: &str) -> bool {
-    let value = text.trim_matches(['(', ')', '[', ']', '<', '>', '{', '}', '-', ' ']);
+    let characters = || {
+        let alphanumerics = text.chars().filter(|it| it.is_alphanumeric());
+        alphanumerics.map(|it| it.to_ascii_lowercase())
+    };
     let is_template = text.starts_with("${") || text.starts_with("{{");
-    value.is_empty()
-        || value == "\\N"
-        || NULL_WORDS.iter().any(|it| it.eq_ignore_ascii_case(value))
+    let is_urn = characters().take(URN_PREFIX.len()).eq(URN_PREFIX.chars());
+    let prefix_length = if is_urn { URN_PREFIX.len() } else { 0 };
+    characters().next().is_none()
+        || text == "\\N"
+        || NULL_WORDS.iter().any(|word| characters().eq(word.chars()))
         || (is_template && text.ends_with('}'))
-        || has_uniform_bits(value.strip_prefix("urn:uuid:").unwrap_or(value))
+        || has_uniform_bits(characters().skip(prefix_length))
 }
 
 /// Recognises the nil and the max UUID, and a ULID, an object id or a hash of zeros.
-fn has_uniform_bits(text: &str) -> bool {
-    let digits = || text.bytes().filter(|byte| *byte != b'-');
-    let repeats = |digit: u8| digits().all(|byte| byte.to_ascii_lowercase() == digit);
-    (repeats(b'0') || repeats(b'f')) && digits().count() > MAX_COUNTER_LENGTH
+fn has_uniform_bits(digits: impl Iterator<Item = char> + Clone) -> bool {
+    let repeats = |digit: char| digits.clone().all(|it| it == digit);
+    (repeats('0') || repeats('f')) && digits.count() > MAX_COUNTER_LENGTH
 }

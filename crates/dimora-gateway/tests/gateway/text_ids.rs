@@ -55,11 +55,17 @@ fn value_of_an_unset_field_is_no_id() {
         "00000000-0000-0000-0000-000000000000",
         "{00000000-0000-0000-0000-000000000000}",
         "urn:uuid:00000000-0000-0000-0000-000000000000",
+        "URN:UUID:00000000-0000-0000-0000-000000000000",
         "00000000000000000000000000000000",
         "FFFFFFFF-FFFF-FFFF-FFFF-FFFFFFFFFFFF",
     ];
     let texts = [
         "<nil>",
+        "Not provided",
+        "NOT_PROVIDED",
+        "N.A.",
+        ".",
+        "***",
         "False",
         "NOTPROVIDED",
         "Null",
