@@ -17,6 +17,8 @@ changed it:
 | a lowercase word after a number is a month | `1bbcdc80` and `1900-inv` conflicted within their series | the word must be separated, and follow a day |
 | the pattern ignores the year's length | `13/03/26` to `03/13/2026` paid again | a long year is part of the pattern, and a day over 12 is put last in the value |
 | one value per number | a German spreadsheet makes `2027001` of `2027.001` | that reading is the second guard |
+| a UUID has no guards | a counter that is padded to 32 digits parses as one, and paid again without its zeros | text of digits alone is no UUID here |
+| an XML transaction's day is in UTC | a resend at 09:00+02:00 of a message from 01:00+02:00 paid again, and the next day's was refused | the day is that of the text |
 | digits rounded to zeros are missed | a symmetric guard would refuse nine in ten ids of a 16-digit counter | long numbers write their first 15 digits, and one with a tail of zeros only reads them, and only from CSV |
 | the XML guard is written at any outcome | a rejected transaction could not be sent again under a new `MsgId`, which is how banks do it | it is written when money moves |
 | the XML guard has the customers' values | they include `EndToEndId`, so a rewritten one was missed; a cluster test showed it | it leaves that one out |
@@ -25,6 +27,7 @@ changed it:
 
 - *A serial number reads the form guard*, which would catch `JAN-1` to `46388`. A counter that passes 46,000 would then conflict with every `INV-1` of
   the same payee and amount.
+- *A long number also writes its digits rounded up*, as LibreOffice rounds them. `…25` would then stop the `…30` of the same counter.
 - *Day and month are unordered.* `1/02/2027` and `2/01/2027` are two invoices, and `2027-01-02` and `2027-02-01` two days of one rent.
 - *Non-ASCII runs are a placeholder*, which would also cover a file that is converted between two runs. `田中-202701` would refuse `佐藤-202701`.
 - *Keys with a date's numbers*, so that only `OKT-1` and `INV-1` meet the first of a month. A date would need six guards.

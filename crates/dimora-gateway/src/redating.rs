@@ -8,15 +8,15 @@
 //!
 //! A branch's BIC names its head office until the branch registers, so a conflict with an earlier
 //! transfer may be a true repeat. It is sent again to the head office, which pays nothing because
-//! its id has an outcome.
+//! its id has an outcome. So is a CSV row without its digest, if the earlier transfer has none.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_client::{Client, ClientError, Verified};
 use dimora_types::{
-    BankId, ClusterFile, Height, RejectReason, Timestamp, Transfer, TransferResult, TransferStatus,
-    UnknownReason, is_bic,
+    BankId, ClusterFile, ConflictReason, Height, RejectReason, Timestamp, Transfer, TransferResult,
+    TransferStatus, UnknownReason, is_bic,
 };
 
 use crate::account::read_suspension;
@@ -37,6 +37,8 @@ pub struct AmendableTransfer {
     pub transfer: Transfer,
     /// True if its creation time is only an upper bound, and no order to wait.
     pub is_due: bool,
+    /// True if it may repeat a transfer that has no digest, since its own has only a day.
+    pub is_digest_optional: bool,
     /// True if a BIC names the payee.
     has_bic: bool,
 }
@@ -47,6 +49,7 @@ impl AmendableTransfer {
         Self {
             transfer,
             is_due: false,
+            is_digest_optional: false,
             has_bic: is_bic(&payee_alias.to_ascii_uppercase()),
         }
     }
@@ -65,6 +68,13 @@ impl AmendableTransfer {
                     payee: find_former_payee(cluster, self.transfer.payee, result.height)?,
                     ..self.transfer.clone()
                 });
+            }
+            TransferStatus::CheckConflict(ConflictReason::CustomersUnknown, _)
+                if self.is_digest_optional =>
+            {
+                let mut transfer = self.transfer.clone();
+                transfer.repeat_checks.customer_digest = None;
+                return Some(transfer);
             }
             RECORD_LIMIT => times.after_record_limit.filter(|time| first_time < *time),
             TransferStatus::Unknown(UnknownReason::CreatedInFuture) => Some(times.ledger_time)

@@ -18,12 +18,13 @@ mod clashes;
 mod form;
 mod value;
 
-use dimora_types::{Guard, GuardMode, Transfer, TransferId};
+use dimora_types::{Guard, GuardMode, Transfer};
 use encoding_rs::{Encoding, UTF_8};
 
 pub use self::clashes::GuardClashes;
 use self::form::Form;
 use self::value::{Decimal, IdValue, MAX_EXACT_DIGIT_COUNT};
+use crate::import::is_uuid;
 
 /// The value guard, and the form guard.
 pub type Guards = [Option<Guard>; 2];
@@ -43,7 +44,7 @@ pub enum IdSource {
 /// Returns the guards of `transfer`, whose id was written as `id_text`. A UUID has none.
 pub fn derive_id_guards(transfer: &Transfer, id_text: &str, source: IdSource) -> Guards {
     let id_text = id_text.trim();
-    if id_text.parse::<TransferId>().is_ok() {
+    if is_uuid(id_text) {
         return [None; 2];
     }
     let encoding = match source {

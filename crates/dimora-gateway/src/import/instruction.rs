@@ -4,12 +4,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Amount, Currency, Label, Reference, ReferenceError, TransferId};
+use jiff::civil::Date;
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Uuid, uuid};
 
 use super::dates::{IdForm, TimeRange};
 use super::error::Problem;
 use super::unset_id::is_unset;
+use super::words::is_digits;
 
 const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
 const MESSAGE_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a1");
@@ -27,7 +29,8 @@ pub struct Instruction {
     pub reference: Reference,
     /// The earliest date that the file has for the transfer.
     pub dates: Option<TimeRange>,
-    /// A digest of the customers of an ISO 20022 transaction.
+    /// A digest of what a repeat must share besides the payment details: the settlement day, and
+    /// the customers of an ISO 20022 transaction.
     pub customer_digest: Option<u32>,
     pub original: OriginalIds,
 }
@@ -57,6 +60,24 @@ pub fn derive_text_id(text: &str) -> TransferId {
         )
         .into()
     })
+}
+
+/// Returns false for a counter that is padded to 32 digits, although it parses as a UUID.
+pub(crate) fn is_uuid(id_text: &str) -> bool {
+    !is_digits(id_text) && id_text.parse::<TransferId>().is_ok()
+}
+
+/// Returns [`Instruction::customer_digest`]. `id` salts it, so that the nodes cannot link two
+/// payments of one customer.
+pub(super) fn compute_repeat_digest(
+    id: TransferId,
+    customers: &str,
+    settlement_day: Option<Date>,
+) -> u32 {
+    let day = settlement_day.map(|day| day.to_string());
+    let text = [customers, &day.unwrap_or_default()].concat();
+    let digest = Uuid::new_v5(&Uuid::from_bytes(id.0), text.as_bytes());
+    digest.as_fields().0
 }
 
 /// Refuses `="0042"`, which a spreadsheet shows and saves as `0042`.

@@ -24,6 +24,7 @@ mod unset_id;
 mod words;
 mod written_id;
 
+pub(crate) use self::instruction::is_uuid;
 pub use csv::{TableRow, read_table};
 pub use dates::{IdForm, TimeRange, find_creation_time, generate_dated_id};
 pub use error::{ImportError, Location, Problem};

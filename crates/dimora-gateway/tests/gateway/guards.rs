@@ -67,6 +67,7 @@ fn rewritten_id_is_a_repeat_in_either_order() {
         ("548-", "-548"),
         ("(123456)", "-123456"),
         ("0000000000000000004711", "4711"),
+        ("00000000000000000000000000004711", "4711"),
         ("17.2", "17.20"),
         ("191,1500", "191.15"),
         (".5", "0.5"),
@@ -251,11 +252,14 @@ fn guards_never_change() {
 
 /// A guard for one of these would also refuse ordinary series; see `journal/id-guards.md`.
 #[test]
-#[should_panic(expected = "4 rewrites were missed")]
+#[should_panic(expected = "7 rewrites were missed")]
 fn rewrite_that_changes_the_value_and_keeps_the_form_is_a_repeat() {
     let rewrites = [
         ("1/8/2027", "08/01/2027"),
         ("JAN-1", "46388"),
+        ("1-10", "46397"),
+        ("20270109000012367", "20270109000012400"),
+        ("3 P", "3:00 PM"),
         ("1 2/6", "1 1/3"),
         ("0E5", "0"),
     ];

@@ -8,7 +8,7 @@ pub fn print_advice(reason: &str) {
         "id_conflict" => {
             "An id in conflict belongs to an earlier transfer with other details. Do not pay it \
              again: `dimora transfer show ID` prints that transfer. If its payee and amount are \
-             the same, its reference or its customers differ."
+             the same, its reference, its settlement day or its customers differ."
         }
         "similar_id" => {
             "After similar_id, look for that payee and amount in the statement. The earlier \

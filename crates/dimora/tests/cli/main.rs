@@ -35,6 +35,7 @@ mod receipts;
 mod renewals;
 mod repeats;
 mod retention;
+mod reused_ids;
 mod secrets;
 mod similar_ids;
 mod statement_periods;

@@ -21,7 +21,7 @@ pub fn import_rows(fixture: &Fixture, rows: &[(&str, u32)]) -> Run {
 }
 
 /// Returns each transfer's reason, or its status if it has none.
-fn list_reasons(report: &Value) -> Vec<&str> {
+pub fn list_reasons(report: &Value) -> Vec<&str> {
     let transfers = report["transfers"].as_array().unwrap().iter();
     let reasons = transfers.map(|it| it["reason"].as_str().or(it["status"].as_str()).unwrap());
     reasons.collect()
@@ -139,7 +139,7 @@ fn largest_bulk_request_has_room_for_its_guards() {
 }
 
 /// Each transaction is its `EndToEndId` and its creditor.
-fn build_message(message_id: &str, date: &str, transactions: &[(&str, &str)]) -> String {
+pub fn build_message(message_id: &str, date: &str, transactions: &[(&str, &str)]) -> String {
     let transactions = transactions.iter().map(|(id, creditor)| {
         format!(
             "<CdtTrfTxInf><PmtId><EndToEndId>{id}</EndToEndId></PmtId>\
@@ -154,7 +154,7 @@ fn build_message(message_id: &str, date: &str, transactions: &[(&str, &str)]) ->
     )
 }
 
-fn format_past_date(day_count: u64) -> String {
+pub fn format_past_date(day_count: u64) -> String {
     let time = read_wall_clock().saturating_sub(Duration::from_hours(24 * day_count));
     format_time(time)[..10].to_owned()
 }
@@ -193,6 +193,22 @@ fn transaction_without_a_uetr_is_not_paid_again_under_a_new_message_id() {
     import("M3", &today, &transactions, 0);
     import("M4", &yesterday, &[("0042", "Cem"), ("0043", "Ann")], 0);
     assert_eq!(fixture.get_balance(2), "1000010.00");
+}
+
+#[test]
+fn day_of_a_message_without_a_settlement_date_is_that_of_its_sender() {
+    let fixture = Fixture::start_cluster(4);
+    let import = |message_id, day_count, time: &str| {
+        let creation_time = format!("{}T{time}:00+02:00", format_past_date(day_count));
+        let message = build_message(message_id, &creation_time, &[("E1", "Ann")]);
+        fixture.write_file("message.xml", &message.replace("IntrBkSttlmDt", "CreDtTm"));
+        fixture.run_as_bank(1, "transfer import message.xml")
+    };
+    import("M1", 2, "01:00").expect_code(0);
+    // In UTC, the second is on the day after the first, and the third on the day of the second.
+    import("M2", 2, "09:00").expect_code(4);
+    import("M3", 1, "01:00").expect_code(0);
+    assert_eq!(fixture.get_balance(2), "1000002.00");
 }
 
 #[test]

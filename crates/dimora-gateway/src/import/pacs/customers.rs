@@ -2,11 +2,7 @@
 //!
 //! The derivations are a compatibility promise.
 
-use dimora_types::TransferId;
 use unicode_normalization::UnicodeNormalization as _;
-use uuid::Uuid;
-
-use super::fields::Fields;
 
 /// Joins `values`, each of which has its party's element, in a canonical order.
 pub fn join_customer_values<'a>(values: impl Iterator<Item = (&'a str, &'a str)>) -> String {
@@ -15,11 +11,4 @@ pub fn join_customer_values<'a>(values: impl Iterator<Item = (&'a str, &'a str)>
         .collect();
     values.sort();
     values.concat()
-}
-
-/// `id` salts the digest, so that the nodes cannot link two payments of one customer.
-pub fn compute_customer_digest(id: TransferId, fields: &Fields) -> u32 {
-    let text = join_customer_values(fields.iter_customer_values());
-    let digest = Uuid::new_v5(&Uuid::from_bytes(id.0), text.as_bytes());
-    digest.as_fields().0
 }

@@ -3,9 +3,11 @@
 use std::io::BufRead;
 
 use dimora_types::Timestamp;
+use jiff::civil::Date;
 
 use super::schema::{Block, Rule, find_customer_party, get_rule};
 use super::xml_events::{XmlEvent, XmlEventReader};
+use crate::import::date_text::parse_date;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{ImportError, Problem, name_field};
 
@@ -65,6 +67,11 @@ impl Fields {
             "" => Ok(None),
             text => name_field(path, TimeRange::parse(text, kind, now)).map(Some),
         }
+    }
+
+    /// Returns the day of a date or a time as it is written, whatever its UTC offset.
+    pub fn parse_day(&self, path: &str) -> Option<Date> {
+        parse_date(self.get_text(path)).ok().map(|it| it.date)
     }
 
     /// `text` is `None` if the element has children.

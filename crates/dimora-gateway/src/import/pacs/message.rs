@@ -4,16 +4,18 @@
 use std::collections::HashSet;
 
 use dimora_types::{Amount, Currency, Reference, Timestamp, TransferId};
+use jiff::civil::Date;
 
 use super::application_header::ApplicationHeader;
-use super::customers::{compute_customer_digest, join_customer_values};
+use super::customers::join_customer_values;
 use super::fields::{Field, Fields};
 use super::parties::Blocks;
 use crate::import::agent_check::AgentCheck;
-use crate::import::date_text::convert_to_date;
 use crate::import::dates::{DateKind, IdForm, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
-use crate::import::instruction::{Instruction, OriginalIds, normalize_reference};
+use crate::import::instruction::{
+    Instruction, OriginalIds, compute_repeat_digest, normalize_reference,
+};
 use crate::import::number::{convert_to_sum_units, format_sum, normalize_xml_number};
 use crate::import::text_id::check_identifier;
 use crate::import::unset_id::check_assigned;
@@ -28,7 +30,9 @@ pub struct Message<'a> {
     /// From both headers.
     dates: Option<TimeRange>,
     /// From the group header.
-    settlement_date: Option<TimeRange>,
+    settlement_day: Option<Date>,
+    /// From the group header, or else from the application header.
+    creation_day: Option<Date>,
     now: Timestamp,
     transaction_count: u64,
     /// See [`convert_to_sum_units`].
@@ -55,9 +59,11 @@ impl<'a> Message<'a> {
         Ok(Self {
             name,
             application_header,
+            settlement_day: header.parse_day("IntrBkSttlmDt"),
+            creation_day: (header.parse_day("CreDtTm"))
+                .or_else(|| application_header.fields.parse_day("CreDt")),
             header,
             dates,
-            settlement_date,
             now,
             transaction_count: 0,
             sum: 0,
@@ -110,9 +116,11 @@ impl<'a> Message<'a> {
         };
         let (payee, checks) = blocks.find_parties()?;
         let date = fields.parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?;
+        let settlement_day = fields.parse_day("IntrBkSttlmDt").or(self.settlement_day);
         if !original.has_uetr {
-            original.content = self.describe_content(&original, date, fields, &reference);
+            original.content = self.describe_content(&original, settlement_day, fields, &reference);
         }
+        let customers = join_customer_values(fields.iter_customer_values());
         let instruction = Instruction {
             position,
             id,
@@ -122,7 +130,7 @@ impl<'a> Message<'a> {
             currency,
             reference,
             dates: TimeRange::find_earliest([self.dates, date]),
-            customer_digest: Some(compute_customer_digest(id, fields)),
+            customer_digest: Some(compute_repeat_digest(id, &customers, settlement_day)),
             original,
         };
         Ok((instruction, checks))
@@ -159,20 +167,17 @@ impl<'a> Message<'a> {
         )
     }
 
-    /// Returns [`OriginalIds::content`]. `settlement_date` is the transaction's own.
+    /// Returns [`OriginalIds::content`].
     fn describe_content(
         &self,
         original: &OriginalIds,
-        settlement_date: Option<TimeRange>,
+        settlement_day: Option<Date>,
         fields: &Fields,
         reference: &Reference,
     ) -> String {
         // A standing order repeats its identifiers on another day.
-        let settlement_time = settlement_date.or(self.settlement_date).map(|it| it.start);
-        let time = settlement_time.or(self.dates.map(|it| it.end));
-        let day = time
-            .map(|time| convert_to_date(time).to_string())
-            .unwrap_or_default();
+        let day = settlement_day.or(self.creation_day);
+        let day = day.map(|day| day.to_string()).unwrap_or_default();
         let is_anonymous = original.list_identifiers() == [""; 3];
         let reference = if is_anonymous { reference.as_str() } else { "" };
         // The guards compare `EndToEndId` by its value.

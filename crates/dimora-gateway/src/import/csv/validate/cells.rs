@@ -8,9 +8,10 @@ use crate::import::agent_check::{AgentCheck, AliasKind, Party};
 use crate::import::csv::decode::rows::Row;
 use crate::import::csv::parse::columns::ColumnKind;
 use crate::import::csv::parse::header::Header;
+use crate::import::date_text::parse_date;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{Problem, name_field};
-use crate::import::instruction::Instruction;
+use crate::import::instruction::{Instruction, compute_repeat_digest, is_uuid};
 use crate::import::units::is_currency_unit;
 use crate::import::words::is_listed;
 
@@ -24,6 +25,7 @@ pub fn read_other_cells(
     instruction: &mut Instruction,
 ) -> Result<Vec<AgentCheck>, Problem> {
     let mut checks = Vec::new();
+    let mut settlement_days = Vec::new();
     for (index, column) in header.columns.iter().take(row.cell_count()).enumerate() {
         let cell = row.get_cell(index);
         let mut add_check = |field: &'static str, party, kind| {
@@ -42,6 +44,9 @@ pub fn read_other_cells(
             ColumnKind::Date(kind) => {
                 let range = name_field(&column.name, TimeRange::parse(cell, kind, now))?;
                 instruction.dates = TimeRange::find_earliest([instruction.dates, Some(range)]);
+                if kind == DateKind::Settlement {
+                    settlement_days.push(parse_date(cell)?.date);
+                }
             }
             ColumnKind::Payer => add_check("payer", Party::Payer, AliasKind::Other)?,
             ColumnKind::PayeeAlias(kind) => {
@@ -96,5 +101,10 @@ pub fn read_other_cells(
             _ => {}
         }
     }
+    // A daily file may reuse its text ids, whereas a UUID is new for each payment.
+    let id_text = &instruction.original.instruction_id;
+    instruction.customer_digest = (settlement_days.into_iter().min())
+        .filter(|_| !is_uuid(id_text))
+        .map(|day| compute_repeat_digest(instruction.id, "", Some(day)));
     Ok(checks)
 }
