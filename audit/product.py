@@ -55,7 +55,9 @@ class Product:
         create = ["admin", "create", "--sequence", answer["sequence"], "--output", path]
         cluster = ["--cluster", self.directory / "cluster.toml"]
         arguments = [str(part) for part in (self.binary, *create, *cluster, *action)]
-        await asyncio.to_thread(subprocess.run, arguments, capture_output=True, check=True)
+        await asyncio.to_thread(
+            subprocess.run, arguments, capture_output=True, check=True
+        )
         for key in keys:
             await self.run_checked("admin", "sign", path, "--key", key)
         await self.run_checked("admin", "submit", path, "--key", keys[0])
