@@ -62,5 +62,5 @@ two left 1.6%. The profile then showed that 56% of the core's instructions were 
 vote whether its key is current, and `verify_under_current_key` hashes before it looks at its cache. The votes are now
 counted first without that check. The hash itself is still computed on the other calls.
 
-The crate grew by about a quarter without its tests, mostly through parameter lists. That is the price of signatures
+Without its test files the crate grew from 10,900 to 14,100 lines, mostly through parameter lists. That is the price of signatures
 that show what each method reads and changes.
