@@ -54,6 +54,7 @@ fn count_items(operation: &Operation) -> ItemCounts {
 
 /// Returns the cost of a transfer's checks and return. `follows_link` tells that it is in a chain.
 /// A lookup for a check costs 0.5 to 0.9 transfers, as `journal/repeat-checks.md` has measured.
+#[inline(always)]
 fn weigh_extension(view: &TransferView<'_>, follows_link: bool) -> io::Result<usize> {
     if view.is_return() && (follows_link || view.is_linked() || view.is_two_phase()) {
         let message = format!("the return {} is two-phase or in a chain", view.id);
