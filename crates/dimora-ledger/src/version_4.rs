@@ -1,5 +1,7 @@
 //! The state that rule version 4 adds. It is empty under earlier rules, and no part of their hash.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{BankId, Hasher, RetentionRule, RuleVersion, Timestamp};
 
@@ -16,6 +18,8 @@ use crate::registry::{CommandBlocks, DebitSuspensions};
 pub(crate) struct Version4State {
     /// The last `retain_until` of the transfers from earlier rules, or `None` if there was none.
     unguarded_until: Option<Timestamp>,
+    /// The same for each bank that has sent transfers with an earlier program since, rounded up.
+    pub unguarded_banks: Hashed<BTreeMap<BankId, Timestamp>>,
     pub permanent: PermanentState,
     pub details_keys: DetailsKeys,
     /// `None` until a command replaces the rule of the cluster file.
@@ -30,6 +34,11 @@ impl Version4State {
     pub fn add_to_hash(&mut self, hasher: &mut Hasher) {
         hasher
             .add(&self.unguarded_until)
+            .add(
+                &self
+                    .unguarded_banks
+                    .compute_digest("dimora/unguarded-banks/1"),
+            )
             .add(&self.retention_rule)
             .add(&self.permanent.compute_digest())
             .add(&self.details_keys.compute_digest());
@@ -59,9 +68,13 @@ impl Ledger {
             || self.version_4.debit_suspensions.contains(&bank)
     }
 
-    /// Returns true while the id window can hold a transfer from earlier rules, which has no guard.
-    pub(crate) fn has_unguarded_ids(&self) -> bool {
-        !self.has_version_4_rules() || self.version_4.unguarded_until >= Some(self.id_horizon())
+    /// Returns true while the id window can hold a transfer from earlier rules, or one that `bank` has
+    /// sent with an earlier program. Neither has a guard.
+    pub(crate) fn has_unguarded_ids(&self, bank: Option<BankId>) -> bool {
+        let state = &self.version_4;
+        let own_until = bank.and_then(|bank| state.unguarded_banks.get(&bank).copied());
+        !self.has_version_4_rules()
+            || state.unguarded_until.max(own_until) >= Some(self.id_horizon())
     }
 
     /// The markers of undated transfers, their guards, and the pins. Its generations never expire.

@@ -1,4 +1,5 @@
-//! Finds a CSV file that was paid under other spellings of its ids before rule version 4.
+//! Finds a CSV file that was paid under other spellings of its ids before rule version 4, or by an
+//! earlier program.
 //!
 //! Those payments have no [guards](crate::guards). So this runs only while the id window can hold
 //! one of them, and can be deleted once no ledger is upgraded from an earlier version any more.

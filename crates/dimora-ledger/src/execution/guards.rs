@@ -1,18 +1,24 @@
 //! Guards: a key that a transfer has written stops every new id that has another value for it.
 //!
 //! A guard is stored like a transfer, under a key that no transfer can have. Its fingerprint is the
-//! value, and its status and height are those of the transfer that wrote it.
+//! value, and its status and height are those of the transfer that wrote it. While that status is
+//! pending, its amount counts the reservations that have written it. A guard whose status is no
+//! outcome is void.
 
 use std::collections::BTreeMap;
 
 use dimora_types::{
-    BankId, ConflictReason, Fingerprint, Guard, GuardMode, Height, Timestamp, Transfer,
-    TransferKey, TransferRecord, TransferResult, TransferStatus,
+    Amount, BankId, ConflictReason, Fingerprint, Guard, GuardMode, Height, Timestamp, Transfer,
+    TransferKey, TransferRecord, TransferResult, TransferStatus, UnknownReason,
 };
 
 use super::Execution;
+use super::repeat_checks::rank_status;
 use crate::permanent::FOR_EVER;
 use crate::store::{LedgerStore, build_internal_record, derive_internal_key};
+
+/// The status of a guard that only reservations have written on success, once all are released.
+const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
 
 impl<S: LedgerStore> Execution<'_, S> {
     /// Returns the conflict of the first guard of `transfer` whose key holds another value.
@@ -24,7 +30,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         for guard in transfer.repeat_checks.list_guards() {
             let key = derive_guard_key(payer, guard);
             let is_other = |stored: &TransferRecord| !has_value(stored, guard);
-            let mut other = self.find_record(&key, None, transfer)?.filter(is_other);
+            let mut other = self.find_guard(&key, transfer)?.filter(is_other);
             if other.is_none()
                 && transfer.repeat_checks.is_undated
                 && guard.mode != GuardMode::OnSuccess
@@ -55,7 +61,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             guards.filter(|it| it.mode == GuardMode::AnyOutcome || record.status.is_success())
         {
             let key = derive_guard_key(payer, guard);
-            let stored = self.find_record(&key, None, transfer)?;
+            let stored = self.find_guard(&key, transfer)?;
             if let Some(merged) = merge_guard(guard, record, stored) {
                 self.put_record(key, merged);
             }
@@ -63,7 +69,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         Ok(())
     }
 
-    /// Corrects the guards that call `transfer` pending, since its reservation ends in `record`.
+    /// Corrects the guards that count `transfer` as pending, since `record` has rejected it.
     pub(super) fn release_guards(
         &mut self,
         payer: BankId,
@@ -72,19 +78,32 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) -> Result<(), S::Error> {
         for guard in list_written_guards(transfer, record) {
             let key = derive_guard_key(payer, guard);
-            if let Some(stored) = self.find_record(&key, None, transfer)?
+            if let Some(stored) = self.find_guard(&key, transfer)?
                 && stored.status == TransferStatus::Pending
                 && has_value(&stored, guard)
             {
-                let released = TransferRecord {
-                    status: record.status,
-                    height: record.height,
-                    ..stored
-                };
+                let mut released = stored;
+                released.details.amount.0 = stored.details.amount.0.saturating_sub(1);
+                if released.details.amount == Amount::ZERO {
+                    released.height = record.height;
+                    released.status = match guard.mode {
+                        GuardMode::OnSuccess => VOID,
+                        _ => record.status,
+                    };
+                }
                 self.put_record(key, released);
             }
         }
         Ok(())
+    }
+
+    fn find_guard(
+        &mut self,
+        key: &TransferKey,
+        transfer: &Transfer,
+    ) -> Result<Option<TransferRecord>, S::Error> {
+        let stored = self.find_record(key, None, transfer)?;
+        Ok(stored.filter(|stored| stored.status != VOID))
     }
 
     /// `record` has the final status of the undated `transfer`.
@@ -143,22 +162,22 @@ fn merge_guard(
         _ => *record,
     };
     let retain_until = stored.map_or(Timestamp(0), |it| it.retain_until);
-    let merged = TransferRecord {
+    let mut merged = TransferRecord {
         status: writer.status,
         retain_until: retain_until.max(record.retain_until),
         ..build_internal_record(guard.value, writer.height)
     };
+    if merged.status == TransferStatus::Pending {
+        let pending_count = stored.map_or(0, |it| it.details.amount.0);
+        let is_reservation = record.status == TransferStatus::Pending;
+        merged.details.amount = Amount(pending_count.saturating_add(is_reservation.into()));
+    }
     (Some(merged) != stored).then_some(merged)
 }
 
-/// A conflict names the writer that makes a second payment the most likely, and of those the last.
+/// Of two writers with an equal status, a conflict names the later one.
 fn rank_writer(record: &TransferRecord) -> (u8, Height) {
-    let rank = match record.status {
-        TransferStatus::Settled => 2,
-        TransferStatus::Pending => 1,
-        _ => 0,
-    };
-    (rank, record.height)
+    (rank_status(record.status), record.height)
 }
 
 fn has_value(stored: &TransferRecord, guard: &Guard) -> bool {

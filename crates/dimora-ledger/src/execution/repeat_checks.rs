@@ -52,12 +52,31 @@ impl<S: LedgerStore> Execution<'_, S> {
         key: &TransferKey,
     ) -> Result<Option<TransferRecord>, S::Error> {
         let marker = self.store.get_permanent_record(key)?;
-        Ok(marker.map(|marker| TransferRecord {
-            status: marker.status.as_outcome().map_or(marker.status, |first| {
-                TransferStatus::CheckConflict(ConflictReason::IdReused, first)
-            }),
-            ..marker
-        }))
+        Ok(marker.map(convert_to_conflict))
+    }
+
+    /// Returns the conflict of an undated transfer with `marker`, or `None` if `record`, which the id
+    /// window holds, is that of the marker's own transfer.
+    pub(super) fn answer_from_marker(
+        &mut self,
+        key: TransferKey,
+        marker: TransferRecord,
+        record: Option<TransferRecord>,
+    ) -> Option<TransferResult> {
+        let mut conflict = convert_to_conflict(marker);
+        if let Some(record) = record {
+            if (record.status, record.height) == (marker.status, marker.height) {
+                return None;
+            }
+            // A dated transfer has reused the id, and the undated one may be a repeat of either.
+            if Some(rank_status(record.status)) > conflict.status.first_status().map(rank_status) {
+                conflict = convert_to_conflict(record);
+                if record.status == TransferStatus::Settled {
+                    self.write_marker(key, &conflict);
+                }
+            }
+        }
+        Some(conflict.to_duplicate())
     }
 
     /// Keeps the guards and the marker of `transfer`, which has reached the status of `record`.
@@ -75,7 +94,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         Ok(())
     }
 
-    /// Makes `record` permanent, since the undated `transfer` has met it and got `result`.
+    /// Makes `record`, whose id has no marker, permanent. The undated `transfer` has met it and got `result`.
     pub(super) fn adopt_record(
         &mut self,
         key: TransferKey,
@@ -83,9 +102,6 @@ impl<S: LedgerStore> Execution<'_, S> {
         record: &TransferRecord,
         result: &TransferResult,
     ) -> Result<(), S::Error> {
-        if !self.payer.has_marker_room || self.find_marker(&key)?.is_some() {
-            return Ok(());
-        }
         if let Some(pending) = self.ledger.books.pending.get(&key) {
             if !pending.transfer.repeat_checks.is_undated {
                 let mut pending = pending.clone();
@@ -119,5 +135,22 @@ impl<S: LedgerStore> Execution<'_, S> {
     pub(super) fn put_marker(&mut self, payer: BankId, key: TransferKey, record: TransferRecord) {
         let location = (self.ledger.version_4.permanent).append_marker(payer, &key, &record);
         self.store.put_permanent_record(key, record, location);
+    }
+}
+
+/// Returns `marker` with the status that an undated repeat gets.
+fn convert_to_conflict(marker: TransferRecord) -> TransferRecord {
+    let status = marker.status.as_outcome().map_or(marker.status, |first| {
+        TransferStatus::CheckConflict(ConflictReason::IdReused, first)
+    });
+    TransferRecord { status, ..marker }
+}
+
+/// Of several earlier transfers, a conflict names the one that makes a second payment the most likely.
+pub(super) fn rank_status(status: TransferStatus) -> u8 {
+    match status {
+        TransferStatus::Settled => 2,
+        TransferStatus::Pending => 1,
+        _ => 0,
     }
 }

@@ -142,6 +142,12 @@ impl Fixture {
         )
     }
 
+    /// Executes `operation` as the client library of this release signs it.
+    pub fn execute_call(&mut self, bank: u32, operation: Operation) -> Outcome {
+        let nonce = self.ledger.height();
+        self.execute_request(self.cluster.sign_call(BankId(bank), nonce, &operation))
+    }
+
     pub fn build_transfer(&self, id: u128, payee: u32, amount: u64) -> Transfer {
         Transfer::new(
             id.into(),

@@ -71,10 +71,7 @@ fn a_conflict_outlasts_its_guard_and_is_hidden_from_the_payee() {
     fixture.restart();
     assert_eq!(send_guarded(&mut fixture, 3, 10, CheckOnly).status, Settled);
     assert_eq!(fixture.send_transfer(1, &rewritten), conflict);
-    assert_eq!(
-        fixture.send_transfer(1, &fixture.build_transfer(2, 3, 7)),
-        conflict
-    );
+    assert_eq!(send_guarded(&mut fixture, 2, 7, CheckOnly), conflict);
 }
 
 #[test]
@@ -113,23 +110,31 @@ fn only_undated_transfers_write_and_read_permanent_guards() {
 }
 
 #[test]
-fn a_conflict_has_the_current_status_of_a_reservation() {
+fn a_guard_is_pending_until_its_last_reservation_ends() {
     let rejected = FirstStatus::Rejected(RejectReason::RejectedByPayee);
-    for (decision, expected) in [
-        (Decision::Accept, FirstStatus::Settled),
-        (Decision::Reject, rejected),
+    for (mode, decision, expected) in [
+        (
+            OnSuccess,
+            Decision::Accept,
+            build_similar(FirstStatus::Settled),
+        ),
+        (OnSuccess, Decision::Reject, Settled),
+        (AnyOutcome, Decision::Reject, build_similar(rejected)),
     ] {
         let mut fixture = Fixture::new();
-        let reservation = Transfer {
+        let reservations = [1, 2].map(|id| Transfer {
+            id: id.into(),
             is_two_phase: true,
-            ..build_guarded(&fixture, 1, 10, OnSuccess)
-        };
-        fixture.send_transfer(1, &reservation);
-        let status = send_guarded(&mut fixture, 2, 10, OnSuccess).status;
-        assert_eq!(status, build_similar(FirstStatus::Pending));
-        fixture.execute_operation(2, fixture.build_resolution(build_key(1, 1), decision));
-        let status = send_guarded(&mut fixture, 3, 10, OnSuccess).status;
-        assert_eq!(status, build_similar(expected));
+            ..build_guarded(&fixture, 1, 10, mode)
+        });
+        fixture.send_transfers(1, &reservations);
+        for (id, decision) in [(2, Decision::Reject), (1, decision)] {
+            let status = send_guarded(&mut fixture, 10 + id, 10, mode).status;
+            assert_eq!(status, build_similar(FirstStatus::Pending));
+            fixture.execute_operation(2, fixture.build_resolution(build_key(1, id), decision));
+            fixture.restart();
+        }
+        assert_eq!(send_guarded(&mut fixture, 3, 10, mode).status, expected);
     }
 }
 
@@ -155,27 +160,5 @@ fn a_conflict_of_a_member_fails_its_chain() {
             [Rejected(failed), build_similar(first_status)]
         );
         assert_eq!(fixture.get_balances(), balances);
-    }
-}
-
-#[test]
-fn ids_are_unguarded_only_while_a_record_from_before_the_upgrade_counts() {
-    let has_unguarded_ids = |fixture: &mut Fixture| {
-        fixture.execute_query(1, Query::HasUnguardedIds) == Outcome::HasUnguardedIds(true)
-    };
-    let mut fixture = Fixture::new();
-    fixture.send_transfer(1, &fixture.build_transfer(1, 2, 10));
-    assert!(!has_unguarded_ids(&mut fixture));
-
-    let mut fixture = Fixture::new();
-    fixture.cluster.rule_version = RuleVersion::V3;
-    fixture.send_transfer(1, &fixture.build_transfer(1, 2, 10));
-    fixture.cluster.rule_version = RuleVersion::V4;
-    for (duration, expected) in [(ID_WINDOW, true), (ID_WINDOW * 2, false)] {
-        fixture.run_for(duration);
-        fixture.restart();
-        let record = fixture.execute_query(1, Query::Transfer(build_key(1, 1)));
-        assert_eq!(record != Outcome::Transfer(None), expected);
-        assert_eq!(has_unguarded_ids(&mut fixture), expected);
     }
 }

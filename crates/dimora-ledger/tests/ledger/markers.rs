@@ -17,7 +17,14 @@ fn send_undated(fixture: &mut Fixture, payer: u32, id: u128, amount: u64) -> Tra
 }
 
 fn query_status(fixture: &mut Fixture, bank: u32, id: u128) -> Option<TransferStatus> {
-    match fixture.execute_query(bank, Query::Transfer(build_key(1, id))) {
+    let query = Query::Transfer(build_key(1, id));
+    match fixture.execute_call(
+        bank,
+        Operation::Query {
+            nonce: [0; 16],
+            query,
+        },
+    ) {
         Outcome::Transfer(record) => record.map(|record| record.status),
         outcome => panic!("expected a record, got {outcome:?}"),
     }
@@ -59,13 +66,46 @@ fn a_date_makes_a_reused_id_a_new_payment_and_the_marker_keeps_the_first() {
     fixture.pass_id_windows();
     let dated = fixture.send_transfer(1, &fixture.build_transfer(1, 4, 10));
     assert_eq!((dated.status, dated.is_duplicate), (Settled, false));
-    assert_eq!(send_undated(&mut fixture, 1, 1, 10).height, dated.height);
     fixture.pass_id_windows();
     assert_eq!(send_undated(&mut fixture, 1, 1, 10).height, first.height);
     assert_eq!(
         fixture.get_account(1).balance,
         Balance(OPENING_BALANCE - 20)
     );
+}
+
+#[test]
+fn an_undated_repeat_learns_if_either_use_of_its_id_has_settled() {
+    for is_first_settled in [true, false] {
+        let mut fixture = Fixture::new();
+        for (is_undated, is_settled) in [(true, is_first_settled), (false, !is_first_settled)] {
+            let bank = BankId(4);
+            let action = if is_settled {
+                AdminAction::ResumeBank { bank }
+            } else {
+                AdminAction::SuspendBank { bank }
+            };
+            fixture.pass_id_windows();
+            fixture.execute_action(action).unwrap();
+            let mut transfer = fixture.build_transfer(1, 4, 10);
+            transfer.repeat_checks.is_undated = is_undated;
+            assert_eq!(
+                fixture.send_transfer(1, &transfer).status == Settled,
+                is_settled
+            );
+        }
+        for is_after_window in [false, false, true] {
+            if is_after_window {
+                fixture.pass_id_windows();
+            }
+            let status = send_undated(&mut fixture, 1, 1, 10).status;
+            assert_eq!(
+                status,
+                build_reuse(FirstStatus::Settled),
+                "{is_first_settled}"
+            );
+        }
+    }
 }
 
 #[test]

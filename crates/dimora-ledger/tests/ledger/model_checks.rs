@@ -14,13 +14,16 @@ pub struct Writer {
     pub window_start: u64,
 }
 
-type Guards = BTreeMap<(BankId, [u8; 16]), ([u8; 8], Writer)>;
+type GuardKey = (BankId, [u8; 16]);
+type Guards = BTreeMap<GuardKey, ([u8; 8], Writer)>;
 
 #[derive(Clone, Default)]
 pub struct ModelChecks {
     markers: BTreeMap<TransferKey, Writer>,
     guards: Guards,
     permanent_guards: Guards,
+    /// The reservations that have written each guard, and are not released.
+    pending_counts: BTreeMap<GuardKey, u32>,
 }
 
 impl Writer {
@@ -38,6 +41,29 @@ impl Writer {
 impl ModelChecks {
     pub fn find_marker(&self, key: &TransferKey) -> Option<TransferResult> {
         Some(self.markers.get(key)?.build_conflict(IdReused))
+    }
+
+    /// Returns the answer of the marker, unless `recent` is the outcome of the marker's own transfer.
+    pub fn answer_from_marker(
+        &mut self,
+        key: &TransferKey,
+        recent: Option<Writer>,
+    ) -> Option<TransferResult> {
+        let marker = self.markers.get_mut(key)?;
+        let conflict = marker.build_conflict(IdReused);
+        let Some(recent) = recent else {
+            return Some(conflict);
+        };
+        let recent_conflict = recent.build_conflict(IdReused);
+        match (conflict.status.first_status(), recent.status) {
+            _ if (recent.status, recent.height) == (marker.status, marker.height) => None,
+            (Some(Pending | Rejected(_)), Settled) => {
+                (marker.status, marker.height) = (recent_conflict.status, recent.height);
+                Some(recent_conflict)
+            }
+            (Some(Rejected(_)), Pending) => Some(recent_conflict),
+            _ => Some(conflict),
+        }
     }
 
     pub fn find_similar_id(
@@ -70,15 +96,26 @@ impl ModelChecks {
             let key = (payer, guard.key);
             let stored = (self.guards.get_mut(&key)).filter(|(_, it)| is_counted(it.window_start));
             let is_written = guard.mode == GuardMode::AnyOutcome || writer.status.is_success();
+            let pending_count = self.pending_counts.entry(key).or_default();
+            let has_other_value = stored.as_ref().is_some_and(|it| it.0 != guard.value);
             match stored {
-                Some((value, stored))
-                    if ends_reservation && *value == guard.value && stored.status == Pending =>
+                Some((_, stored))
+                    if ends_reservation && !has_other_value && stored.status == Pending =>
                 {
-                    (stored.status, stored.height) = (writer.status, writer.height);
+                    *pending_count -= 1;
+                    if *pending_count == 0 && !is_written {
+                        self.guards.remove(&key);
+                    } else if *pending_count == 0 {
+                        (stored.status, stored.height) = (writer.status, writer.height);
+                    }
                 }
-                None if is_written => _ = self.guards.remove(&key),
+                None if is_written => {
+                    self.guards.remove(&key);
+                    *pending_count = 0;
+                }
                 _ => {}
             }
+            *pending_count += u32::from(writer.status == Pending && !has_other_value);
             if is_written {
                 merge_guard(&mut self.guards, payer, guard, writer);
             }
