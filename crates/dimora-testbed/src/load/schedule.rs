@@ -9,7 +9,6 @@ use anyhow::Result;
 use dimora_client::read_wall_clock;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::task::coop::consume_budget;
 
 use super::arrivals::Arrivals;
 use super::bank::BankSet;
@@ -82,11 +81,10 @@ fn sign_arrivals(
     Ok(())
 }
 
+/// Yields only when no arrival is due. A yield in a backlog would let a busy event loop throttle the load.
 async fn send_arrivals(arrivals: Vec<PreparedArrival>, clock: RunClock, bank_set: &Arc<BankSet>) {
     for prepared in arrivals {
         sleep_until(Instant::now() + clock.get_remaining(prepared.arrival.time)).await;
         exit_on_error(bank_set.serve_arrival(prepared));
-        // A burst or a backlog has no sleep, and must not keep the connections from being served.
-        consume_budget().await;
     }
 }
