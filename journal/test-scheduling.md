@@ -36,3 +36,9 @@ modules in three priorities. A filter that no longer matches costs time, and ski
   the browser tests run after nextest, beside the doctests.
 
 `cargo test --workspace -- --list` lists the same tests as nextest, plus the doctests.
+
+## From a fresh copy
+
+On 32 idle cores, one run of `.ci/run` with 1,531 tests passed in 404 s: 126 s to build the tests, 216 s to run them, and the
+rest for installing tools, the doctests and the browser tests. Two tests take over two minutes each, so a higher limit on
+clusters cannot gain much before they are split.
