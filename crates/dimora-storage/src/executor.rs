@@ -139,7 +139,7 @@ impl Executor {
         .ok_or_else(|| StorageError::AwaitingRepair(self.ledger().height() + 1))
     }
 
-    /// Maintains the indexes, and starts a checkpoint if one is due.
+    /// Maintains the indexes, and starts a checkpoint if one is due. It may be repeated while no block arrives.
     pub fn finish_block(&mut self) -> Result<()> {
         let height = self.ledger().height();
         self.run_step(|executor| {
@@ -330,6 +330,7 @@ fn ensure_state(
 ) -> Result<(State, Option<Instant>)> {
     source.shared.checkpoint.set_unusable(state.is_none());
     if let Some(state) = state {
+        source.shared.damage.set_awaiting_pages(false);
         return Ok((state, None));
     }
     let delay = (start.elapsed() * REOPEN_DELAY_FACTOR).max(source.options.read_error_timeout);

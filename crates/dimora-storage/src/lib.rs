@@ -41,14 +41,15 @@ pub use backup::{
     create_backup, record_backup_time, restore_backup,
 };
 pub use copy::{CopyScope, LedgerCopy};
+pub use dimora_ledger::ID_PAGE_BYTES;
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
 pub use file_monitor::FileMonitor;
 pub use maintenance::{
-    Archiver, DamagedPages, Maintenance, PageSource, RepairError, RepairSource, Retention,
-    ScrubStep,
+    Archiver, DamagedPages, Maintenance, PageRepair, PageSource, RepairError, RepairSource,
+    Retention, ScrubStep,
 };
 pub use options::StoreOptions;
 pub use owner::Owner;

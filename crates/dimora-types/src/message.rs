@@ -18,7 +18,7 @@ use crate::evidence::Evidence;
 use crate::hash::{Digest, Tip};
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
 use crate::node_table::KeyChanges;
-use crate::page_range::PageRange;
+use crate::page_range::{PageList, PageRange};
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
@@ -74,10 +74,10 @@ pub enum PeerMessage {
     Service(Arc<ServiceStatus>),
     /// Asks for pages that the sender's storage has lost. The core neither sends nor reads it.
     FetchPages(PageRange),
-    /// The answer, with all pages of `range` or none. Only the digest of their generation proves them.
+    /// The answer to [`Self::FetchPages`].
     Pages {
         range: PageRange,
-        bytes: Arc<Vec<u8>>,
+        pages: Arc<PageList>,
     },
 }
 

@@ -61,8 +61,8 @@ pub enum Problem {
     )]
     DamagedLog { height: Height },
     #[error(
-        "this node's id log or permanent log is damaged, until a peer supplies the pages or the node has \
-         rebuilt them; if that lasts, restore this node from a newer backup"
+        "this node's id log or permanent log is damaged, until the peers supply the pages or the node has \
+         rebuilt them; if that lasts while 2f+1 other nodes vote, restore this node from a newer backup"
     )]
     DamagedIdLog,
     #[error(

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_storage::{DamagedPages, Maintenance, RepairError, StorageError};
-use dimora_types::Height;
+use dimora_storage::{DamagedPages, Maintenance, PageRepair, RepairError, StorageError};
+use dimora_types::{Height, NodeId};
 use rand::seq::SliceRandom as _;
 use tokio_util::sync::CancellationToken;
 
@@ -61,30 +61,45 @@ impl PeerRepairs {
         self.plan.timeout_factor = 1;
     }
 
-    /// Asks each peer once, since any may supply a wrong page. Returns true on success.
+    /// Starts with each peer once, since any may supply a wrong page. Returns true on success.
     pub fn repair_pages(
         &mut self,
         maintenance: &mut Maintenance,
         pages: &DamagedPages,
     ) -> Result<bool, StorageError> {
         let inbox = &self.context.repair_inbox;
+        let add_timeout = |peer: &NodeId| {
+            (
+                *peer,
+                compute_silence_timeout(PAGES_TIMEOUT, inbox.get_round_trip(*peer)),
+            )
+        };
+        let mut source = PeerPages {
+            inbox: &inbox.pages,
+            send: &|envelope| self.outbound.send(envelope),
+            stop_signal: &self.stop_signal,
+            peers: self.plan.peers.iter().map(add_timeout).collect(),
+        };
+        let mut result = PageRepair::Unavailable;
         for _ in 0..self.plan.peers.len() {
-            let peer = self.plan.peers[0];
-            let mut source = PeerPages {
-                inbox: &inbox.pages,
-                send: &|envelope| self.outbound.send(envelope),
-                stop_signal: &self.stop_signal,
-                peer,
-                timeout: compute_silence_timeout(PAGES_TIMEOUT, inbox.get_round_trip(peer)),
-            };
-            if maintenance.repair_pages(pages, &mut source)? {
-                tracing::info!(%peer, "a damaged or missing page file is repaired");
-                return Ok(true);
+            result = maintenance.repair_pages(pages, &mut source)?;
+            if result != PageRepair::Refuted || source.peers.is_empty() {
+                break;
             }
-            self.plan.peers.rotate_left(1);
+            source.peers.rotate_left(1);
         }
-        tracing::warn!("a page file is damaged or missing, and no peer could supply it yet");
-        Ok(false)
+        let is_repaired = result == PageRepair::Complete;
+        if is_repaired {
+            tracing::info!("a damaged or missing page file is repaired");
+        } else {
+            tracing::warn!("a page file is damaged or missing, and no peer could supply it yet");
+            // With several hostile peers, no rotation may have them all behind the correct ones.
+            source.peers.shuffle(&mut rand::rng());
+        }
+        // The next repair asks the silent peers last.
+        let find_rank = |peer: &NodeId| source.peers.iter().position(|it| it.0 == *peer);
+        (self.plan.peers).sort_by_key(|peer| find_rank(peer).unwrap_or(usize::MAX));
+        Ok(is_repaired)
     }
 
     /// It takes at most half of the time, so that slow peers cannot keep the retention from its work.

@@ -15,8 +15,8 @@ const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const EVIDENCE_REREAD_INTERVAL: Duration = Duration::from_secs(30);
 /// How long the history's rebuild works before the other tasks run.
 const REBUILD_TIME_SLICE: Duration = Duration::from_millis(200);
-/// A search or a repair of pages that has failed is followed by this many times its duration.
-const PAGE_RETRY_FACTOR: u32 = 4;
+/// A search for damaged pages that has found none is followed by a pause of this many times its duration.
+const PAGE_SEARCH_FACTOR: u32 = 4;
 
 /// The delay after a scrub pass. It is the shorter one while damage remains, doubling each time.
 const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
@@ -142,10 +142,12 @@ impl MaintenanceTasks {
             {
                 return Ok(Duration::ZERO);
             }
-            tracing::warn!(
-                ?heights,
-                "execution or a query waits for these blocks; if no node has them, restore a backup"
-            );
+            if !self.reader.is_awaiting_pages() {
+                tracing::warn!(
+                    ?heights,
+                    "execution or a query waits for these blocks; if no node has them, restore a backup"
+                );
+            }
         }
         Ok(IDLE_INTERVAL)
     }
@@ -166,12 +168,14 @@ impl MaintenanceTasks {
 
     fn repair_pages(&mut self) -> Result<Duration, StorageError> {
         let start = Instant::now();
-        if let Some(pages) = self.maintenance.find_damaged_pages()?
-            && self.repairs.repair_pages(&mut self.maintenance, &pages)?
-        {
+        let Some(pages) = self.maintenance.find_damaged_pages()? else {
+            return Ok(IDLE_INTERVAL.max(start.elapsed() * PAGE_SEARCH_FACTOR));
+        };
+        if self.repairs.repair_pages(&mut self.maintenance, &pages)? {
             return Ok(Duration::ZERO);
         }
-        Ok(IDLE_INTERVAL.max(start.elapsed() * PAGE_RETRY_FACTOR))
+        // Silent peers must leave half of the time to the other tasks.
+        Ok(IDLE_INTERVAL.max(start.elapsed()))
     }
 
     fn run_scrub_step(&mut self) -> Result<ScrubStep, StorageError> {

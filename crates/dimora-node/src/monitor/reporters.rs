@@ -48,7 +48,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
             has_scrubbed_all: reader.has_scrubbed_all(),
             oldest_block_height: reader.get_first_height(),
             backup_age: reader.get_last_backup_time().and_then(compute_backup_age),
-            awaited_height: reader.get_awaited_height(),
+            awaited_height: (reader.get_awaited_height()).filter(|_| !reader.is_awaiting_pages()),
             damaged_height: reader.get_damaged_height(),
             is_history_incomplete: reader.lacks_history(),
             is_id_log_damaged: reader.is_id_log_damaged(),

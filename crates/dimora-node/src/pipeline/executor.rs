@@ -1,7 +1,7 @@
 //! The executor thread, which applies durable blocks to the ledger in order.
 
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use dimora_storage::{Executor, StorageError};
 use dimora_types::Block;
@@ -14,6 +14,8 @@ use crate::lifecycle::Threads;
 use crate::maintenance::wait_for_repair;
 use crate::monitor::metrics::Metrics;
 
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// The core stops acking and delivering while execution is behind, which bounds the queue.
 /// Dropping this handle writes a checkpoint and ends the thread.
 pub struct BlockQueue(Arc<mpsc::Sender<Job>>);
@@ -22,6 +24,8 @@ pub(super) enum Job {
     /// A block, and the time at which it was queued.
     Execute(Arc<Block>, Instant),
     Inspect(Box<dyn FnOnce(&mut Executor) + Send>),
+    /// No other job has come for a while. A peer may wait for a checkpoint while the ledger is stalled.
+    Maintain,
 }
 
 impl BlockQueue {
@@ -51,9 +55,13 @@ pub fn spawn_executor(
         context.command_inbox.record_ledger(&executor, Vec::new());
         report_markers(metrics, &executor);
         let mut next = None;
-        while let Some(job) = next.take().or_else(|| jobs.recv().ok()) {
+        while let Some(job) = next.take().or_else(|| receive_job(&jobs)) {
             let (block, queued_at) = match job {
                 Job::Execute(block, queued_at) => (block, queued_at),
+                Job::Maintain => {
+                    executor.finish_block()?;
+                    continue;
+                }
                 Job::Inspect(read) => {
                     read(&mut executor);
                     continue;
@@ -107,6 +115,15 @@ pub fn spawn_executor(
         result => result,
     })?;
     Ok(BlockQueue(Arc::new(sender)))
+}
+
+/// Returns `None` once the queue is closed.
+fn receive_job(jobs: &mpsc::Receiver<Job>) -> Option<Job> {
+    match jobs.recv_timeout(IDLE_INTERVAL) {
+        Ok(job) => Some(job),
+        Err(mpsc::RecvTimeoutError::Timeout) => Some(Job::Maintain),
+        Err(mpsc::RecvTimeoutError::Disconnected) => None,
+    }
 }
 
 fn report_markers(metrics: &Metrics, executor: &Executor) {

@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt as _;
 use dimora_client::{Client, ClientError};
 use dimora_node::NodeConfig;
 use dimora_storage::Retention;
-use dimora_types::{BankId, Currency, HistoryRange, NodeQuery, Refusal, Timestamp, Transfer};
+use dimora_types::{
+    BankId, Currency, HistoryRange, NodeQuery, Problem, Refusal, Timestamp, Transfer,
+};
 
 use crate::fixture::{Cluster, create_transfer, get_bank_key, wait_until};
 use crate::monitoring::read_metric;
@@ -46,22 +48,33 @@ async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
     (transfers.iter_mut()).for_each(|it| it.repeat_checks.is_undated = true);
     payer.send_transfers(transfers).await.unwrap();
     let height = payer.get_accounts().await.unwrap().height();
-    wait_until("node 1 has executed them", async || {
-        cluster.get_node(1).get_status().get_final_height() >= height
+    wait_until("all have executed them", async || {
+        (0..4).all(|index| cluster.get_node(index).get_status().block_height >= height)
     })
     .await;
-    cluster.stop_node(1);
-    let path = cluster.build_config(1).data_directory;
-    let page_paths = ["ids", "permanent"].map(|it| path.join(format!("{it}-000000000000.pages")));
+    let mut page_paths = Vec::new();
+    for (index, prefix) in [(0, "ids"), (1, "permanent")] {
+        cluster.stop_node(index);
+        let directory = cluster.build_config(index).data_directory;
+        page_paths.push(directory.join(format!("{prefix}-000000000000.pages")));
+    }
     (page_paths.iter()).for_each(|path| std::fs::remove_file(path).unwrap());
-    cluster.start_node(1);
-    wait_until("node 1 executes again", async || {
-        page_paths.iter().all(|path| path.exists())
-            && cluster.get_node(1).get_status().get_final_height() > height + 2
+    // It has one peer, and the ledger is stalled, since only the nodes 0 and 2 run.
+    cluster.stop_node(3);
+    cluster.start_node(0);
+    wait_until("node 0 has its file", async || {
+        let problems = &cluster.get_node(0).get_status().problems;
+        assert!(!problems.contains(&Problem::BlockUnavailable { height: 1 }));
+        page_paths[0].exists()
     })
     .await;
-    cluster.stop_node(3);
+    cluster.start_node(1);
+    wait_until("both execute again", async || {
+        (0..2).all(|index| cluster.get_node(index).get_status().block_height > height + 2)
+    })
+    .await;
     pay(&payer, 2).await;
+    assert!(page_paths[1].exists());
 }
 
 #[tokio::test]

@@ -162,14 +162,36 @@ impl PageFile {
         Ok(())
     }
 
-    /// Returns the content of the pages in `numbers`.
-    pub fn read_content(&self, numbers: Range<u64>) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
-        self.read_pages(numbers, |_, page| {
-            bytes.extend_from_slice(page);
-            Ok(())
-        })?;
-        Ok(bytes)
+    /// Opens a file for [`Self::read_intact_pages`] without a checkpoint that lists it.
+    pub fn open_unlisted(directory: &DataDirectory, id: PageFileId) -> Result<Self> {
+        let file = directory.open_file(&id.format_name())?;
+        let page_count =
+            file.get_size()?.saturating_sub(FILE_HEADER_BYTES) / PAGE_RECORD_BYTES as u64;
+        Ok(Self {
+            file,
+            log: id.log,
+            pages: id.first_page_number..id.first_page_number.saturating_add(page_count),
+            digest: Digest::default(),
+        })
+    }
+
+    /// Returns each page in `numbers`, and an empty one in place of each that is damaged or absent.
+    pub fn read_intact_pages(&self, numbers: Range<u64>) -> Result<Vec<Vec<u8>>> {
+        let read_page = |number| {
+            let mut content = Vec::new();
+            let copy_page = |_, page: &[u8]| {
+                content.extend_from_slice(page);
+                Ok(())
+            };
+            if self.pages.contains(&number)
+                && let Err(error) = self.read_pages(number..number + 1, copy_page)
+                && !error.is_damage()
+            {
+                return Err(error);
+            }
+            Ok(content)
+        };
+        numbers.map(read_page).collect()
     }
 
     /// Checks all pages against the generation's digest, which the state hash covers.

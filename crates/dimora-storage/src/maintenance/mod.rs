@@ -8,6 +8,7 @@ mod archiver;
 mod claims;
 mod compactor;
 mod history_rebuilder;
+mod page_fetch;
 mod page_repairer;
 mod pruner;
 mod repair_source;
@@ -27,6 +28,7 @@ use claims::SegmentClaims;
 use compactor::Compactor;
 use dimora_types::{Committee, Height, PruningPermission, Timestamp};
 use history_rebuilder::HistoryRebuilder;
+pub use page_fetch::PageRepair;
 pub use page_repairer::DamagedPages;
 use page_repairer::PageRepairer;
 use pruner::Pruner;
@@ -172,13 +174,12 @@ impl Maintenance {
         self.page_repairer.find_damaged_pages()
     }
 
-    /// Returns false, and changes nothing, if `source` lacks a page or supplies a wrong one. The caller may
-    /// then try another source.
+    /// It changes nothing unless the result is complete.
     pub fn repair_pages(
         &mut self,
         pages: &DamagedPages,
         source: &mut dyn PageSource,
-    ) -> Result<bool> {
+    ) -> Result<PageRepair> {
         self.page_repairer.repair_pages(pages, source)
     }
 

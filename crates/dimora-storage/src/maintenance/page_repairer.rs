@@ -1,4 +1,4 @@
-//! Repairs a file of the id log or of the permanent log with pages from a peer.
+//! Repairs a file of the id log or of the permanent log with pages from the peers.
 //!
 //! It needs no block, so it also works if all nodes prune, and its time does not grow with the ledger.
 //! Invariant (T1): a fetched page reaches the file only after the digest of its whole generation, which is
@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 
 use dimora_ledger::{Generation, ID_PAGE_BYTES};
-use dimora_types::{IdLogKind, MAX_FETCHED_PAGE_COUNT, PageRange};
+use dimora_types::IdLogKind;
 
+use super::page_fetch::{PageFetch, PageRepair};
 use super::repair_source::PageSource;
 use crate::disk::check_space;
 use crate::error::{IoContext, Result, tolerate_damage};
@@ -33,15 +34,6 @@ enum Target {
     /// The executor uses the file, and may append to it.
     Open(PageFile),
     Unopened(IdLogKind, Generation),
-}
-
-enum FetchResult {
-    Proved,
-    Unavailable,
-    /// One of the pages is wrong, although its checksum is right.
-    Refuted {
-        has_own_pages: bool,
-    },
 }
 
 impl PageRepairer {
@@ -95,12 +87,11 @@ impl PageRepairer {
         Ok(damaged)
     }
 
-    /// Returns false, and changes nothing, if `source` lacks a page or supplies a wrong one.
     pub fn repair_pages(
         &mut self,
         pages: &DamagedPages,
         source: &mut dyn PageSource,
-    ) -> Result<bool> {
+    ) -> Result<PageRepair> {
         let result = match &pages.0 {
             Target::Open(file) => self.repair_open_file(file, source),
             Target::Unopened(log, generation) => {
@@ -112,18 +103,19 @@ impl PageRepairer {
             .log
             .directory
             .remove_temporary_file(FETCHED_NAME);
-        result.and_then(|is_repaired| removal.map(|()| is_repaired))
+        result.and_then(|repair| removal.map(|()| repair))
     }
 
-    fn repair_open_file(&self, file: &PageFile, source: &mut dyn PageSource) -> Result<bool> {
+    fn repair_open_file(&self, file: &PageFile, source: &mut dyn PageSource) -> Result<PageRepair> {
         let directory = &self.reader.log.directory;
         let fetched = file.with_file(directory.create_file(FETCHED_NAME)?);
-        if !self.fetch_generation(&fetched, Some(file), source)? {
-            return Ok(false);
+        let result = self.fetch_generation(&fetched, Some(file), source)?;
+        if result != PageRepair::Complete {
+            return Ok(result);
         }
         file.repair_file(directory, &fetched)?;
         self.reader.state.damage.clear_page_file(file.id());
-        Ok(true)
+        Ok(PageRepair::Complete)
     }
 
     fn repair_unopened_file(
@@ -131,13 +123,14 @@ impl PageRepairer {
         log: IdLogKind,
         generation: &Generation,
         source: &mut dyn PageSource,
-    ) -> Result<bool> {
+    ) -> Result<PageRepair> {
         let directory = &self.reader.log.directory;
         let name = PageFileId::new(log, generation).format_name();
         let fetched = PageFile::new(directory.create_file(FETCHED_NAME)?, log, generation);
         let own = tolerate_damage(directory.open_file(&name))?.map(|it| fetched.with_file(it));
-        if !self.fetch_generation(&fetched, own.as_ref(), source)? {
-            return Ok(false);
+        let result = self.fetch_generation(&fetched, own.as_ref(), source)?;
+        if result != PageRepair::Complete {
+            return Ok(result);
         }
         // An existing file is overwritten, since its read error may pass and the executor then open it.
         if let Some(own) = own {
@@ -153,73 +146,23 @@ impl PageRepairer {
         if self.unopened.is_empty() {
             self.reader.state.checkpoint.set_unusable(false);
         }
-        Ok(true)
+        Ok(PageRepair::Complete)
     }
 
-    /// Fills `target` with the pages of its generation, and returns true if their digest is right.
     fn fetch_generation(
         &self,
         target: &PageFile,
         own: Option<&PageFile>,
         source: &mut dyn PageSource,
-    ) -> Result<bool> {
+    ) -> Result<PageRepair> {
         let size_bytes = (target.pages.end - target.pages.start) * ID_PAGE_BYTES as u64;
         check_space(&*self.reader.log.directory.disk, size_bytes, Some(0))?;
-        let result = match self.fetch_missing_pages(target, own, source)? {
-            FetchResult::Refuted {
-                has_own_pages: true,
-            } => self.fetch_missing_pages(target, None, source)?,
-            result => result,
+        let mut fetch = PageFetch {
+            target,
+            own,
+            source,
+            options: &self.reader.settings.options,
         };
-        Ok(matches!(result, FetchResult::Proved))
+        fetch.fill_target()
     }
-
-    /// Takes from `source` only the ranges in which `own` has damage. It copies the others last, so that a
-    /// source without the pages causes no write.
-    fn fetch_missing_pages(
-        &self,
-        target: &PageFile,
-        own: Option<&PageFile>,
-        source: &mut dyn PageSource,
-    ) -> Result<FetchResult> {
-        let write_range = |range: &PageRange, bytes: &[u8]| {
-            target.write_pages(range.first_page_number, bytes)?;
-            // Much dirty data would delay the syncs of the log.
-            target.file.sync()
-        };
-        let mut own_ranges = Vec::new();
-        for range in list_ranges(target) {
-            self.reader.settings.options.check_cancellation()?;
-            if let Some(own) = own
-                && tolerate_damage(own.read_content(range.list_numbers()))?.is_some()
-            {
-                own_ranges.push((own, range));
-                continue;
-            }
-            let expected_length = usize::from(range.page_count) * ID_PAGE_BYTES;
-            match source.fetch_pages(range) {
-                Some(bytes) if bytes.len() == expected_length => write_range(&range, &bytes)?,
-                _ => return Ok(FetchResult::Unavailable),
-            }
-        }
-        for (own, range) in &own_ranges {
-            write_range(range, &own.read_content(range.list_numbers())?)?;
-        }
-        Ok(match tolerate_damage(target.verify_digest())? {
-            Some(()) => FetchResult::Proved,
-            None => FetchResult::Refuted {
-                has_own_pages: !own_ranges.is_empty(),
-            },
-        })
-    }
-}
-
-/// Divides the pages of `file` into requests.
-fn list_ranges(file: &PageFile) -> impl Iterator<Item = PageRange> {
-    let first_numbers = (file.pages.clone()).step_by(MAX_FETCHED_PAGE_COUNT.into());
-    first_numbers.map(|first_page_number| PageRange {
-        log: file.id().log,
-        first_page_number,
-        page_count: (file.pages.end - first_page_number).min(MAX_FETCHED_PAGE_COUNT.into()) as u16,
-    })
 }

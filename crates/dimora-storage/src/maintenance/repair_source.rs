@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Block, BlockCertificate, ChainError, Committee, Digest, Height, PageRange, SignedBatch,
-    SignedProposal, admit_block, admit_certificate,
+    Block, BlockCertificate, ChainError, Committee, Digest, Height, PageList, PageRange,
+    SignedBatch, SignedProposal, admit_block, admit_certificate,
 };
 
 use crate::error::StorageError;
@@ -20,10 +20,10 @@ pub trait RepairSource {
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>>;
 }
 
-/// One peer's pages of the id log and of the permanent log.
+/// The peers' pages of the id log and of the permanent log.
 pub trait PageSource {
-    /// Returns `None` if the peer lacks one of them, or does not answer in time.
-    fn fetch_pages(&mut self, range: PageRange) -> Option<Arc<Vec<u8>>>;
+    /// Returns each page of `range` that some peer has supplied in time.
+    fn fetch_pages(&mut self, range: PageRange) -> PageList;
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -54,7 +54,14 @@ impl Reader {
     /// they expire. It covers the permanent log too.
     pub fn is_id_log_damaged(&self) -> bool {
         let files = self.state.checkpoint.list_page_files();
-        (files.iter()).any(|file| self.state.damage.contains_page_file(file.id()))
+        self.is_awaiting_pages()
+            || (files.iter()).any(|file| self.state.damage.contains_page_file(file.id()))
+    }
+
+    /// Returns true while execution waits for pages from a peer. [`Self::get_awaited_height`] names block 1
+    /// meanwhile, but the node needs that only if no peer has the pages.
+    pub fn is_awaiting_pages(&self) -> bool {
+        self.state.damage.is_awaiting_pages()
     }
 
     /// How often the start and the scrub have found damage, a query a read error, or a check a deleted file.

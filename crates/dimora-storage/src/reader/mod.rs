@@ -8,14 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use dimora_types::{
-    AccountEntry, Block, BlockCertificate, BlockHeader, ClusterFile, Digest, Height, PageRange,
-    SignedCommand, SignedProposal, Timestamp,
+    AccountEntry, Block, BlockCertificate, BlockHeader, ClusterFile, Digest, Height, PageList,
+    PageRange, SignedCommand, SignedProposal, Timestamp,
 };
 use parking_lot::Mutex;
 
 use crate::disk::TimeoutDisk;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::headers::HeaderStore;
+use crate::ids::{PageFile, PageFileId};
 use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::SharedState;
@@ -83,25 +84,32 @@ impl Reader {
         }
     }
 
-    /// Returns the pages of `range` for a peer's repair, or `None` unless the last checkpoint has them all intact.
-    pub fn read_pages(&self, range: &PageRange) -> Result<Option<Vec<u8>>> {
-        let numbers = range.list_numbers();
-        let files = self.state.checkpoint.list_page_files();
-        let Some(file) = files.iter().find(|file| {
-            file.id().log == range.log
-                && file.pages.start <= numbers.start
-                && numbers.end <= file.pages.end
-        }) else {
-            return Ok(None);
+    /// Returns the pages of `range` whose checksums are right, for a peer's repair. It needs no usable
+    /// checkpoint, so nodes that all wait for pages still supply each other.
+    pub fn read_pages(&self, range: &PageRange) -> Result<PageList> {
+        let id = PageFileId {
+            log: range.log,
+            first_page_number: range.generation_start,
         };
-        let bytes = tolerate_damage(file.read_content(numbers))?;
-        if bytes.is_none() {
-            self.state.damage.insert_page_file(file.id());
+        // They are listed first, since a later page may be incomplete when it is read.
+        let listed_files = self.state.checkpoint.list_page_files();
+        let file = match PageFile::open_unlisted(&self.log.directory, id) {
+            Err(error) if error.is_damage() => return Ok(PageList::default()),
+            result => result?,
+        };
+        let pages = file.read_intact_pages(range.list_numbers())?;
+        if let Some(listed) = listed_files.iter().find(|it| it.id() == id) {
+            let mut numbered_pages = range.list_numbers().zip(&pages);
+            if numbered_pages
+                .any(|(number, page)| page.is_empty() && listed.pages.contains(&number))
+            {
+                self.state.damage.insert_page_file(id);
+            }
         }
-        Ok(bytes)
+        Ok(PageList(pages))
     }
 
-    /// Has the executor write a checkpoint after its next block, so that [`Self::read_pages`] has the newest pages.
+    /// Has the executor write a checkpoint in its next [`crate::Executor::finish_block`], so that [`Self::read_pages`] has the newest pages.
     pub fn request_checkpoint(&self) {
         self.state.checkpoint.request();
     }

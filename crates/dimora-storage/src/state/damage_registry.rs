@@ -17,6 +17,7 @@ pub(crate) struct DamageRegistry {
     block_ranges: Mutex<BTreeMap<Height, Height>>,
     /// Each value is true while a rebuild may still repair the file.
     page_files: Mutex<BTreeMap<PageFileId, bool>>,
+    is_awaiting_pages: AtomicBool,
     has_scrubbed_all: AtomicBool,
 }
 
@@ -36,6 +37,15 @@ impl DamageRegistry {
 
     pub fn set_awaited_height(&self, height: Option<Height>) {
         *self.awaited_height.lock() = height;
+    }
+
+    /// Returns true while a damaged page file keeps the executor from opening its checkpoint.
+    pub fn is_awaiting_pages(&self) -> bool {
+        self.is_awaiting_pages.load(Ordering::Relaxed)
+    }
+
+    pub fn set_awaiting_pages(&self, is_awaiting: bool) {
+        self.is_awaiting_pages.store(is_awaiting, Ordering::Relaxed);
     }
 
     /// Returns true if a range with the end of `heights` needs a repair.

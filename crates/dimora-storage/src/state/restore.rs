@@ -68,6 +68,10 @@ impl StateSource {
                 _ => rebuilt_logs.extend(IdLogKind::ALL),
             }
             if rebuilt_logs.len() == previous_count {
+                let is_in_pages = matches!(damage.get_file_kind(), Some(FileKind::Pages(_)));
+                self.shared
+                    .damage
+                    .set_awaiting_pages(is_in_pages && !has_first_block);
                 return self.open_genesis(has_first_block);
             }
             match catch_damage(self.restore_state(&rebuilt_logs))? {

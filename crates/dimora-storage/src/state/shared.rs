@@ -57,7 +57,7 @@ impl DurableCheckpoint {
         self.height.store(height, Ordering::Release);
     }
 
-    /// Asks the executor for a checkpoint after its next block.
+    /// Asks the executor for a checkpoint.
     pub fn request(&self) {
         self.is_requested.store(true, Ordering::Relaxed);
     }

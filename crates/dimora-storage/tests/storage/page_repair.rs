@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{IdLogKind, MAX_FETCHED_PAGE_COUNT, PageRange};
+use dimora_types::{IdLogKind, MAX_FETCHED_PAGE_COUNT, PageList, PageRange};
 
 use crate::device_errors::open_store;
 use crate::faulty_disk::FaultyDisk;
@@ -17,7 +17,7 @@ type Damage = Box<dyn Fn(&SimulatedDisk, &str)>;
 
 struct Peer {
     store: Store,
-    alter_pages: fn(&mut Vec<u8>),
+    alter_pages: fn(&mut Vec<Vec<u8>>),
     fetched_page_count: u64,
 }
 
@@ -37,12 +37,24 @@ impl Peer {
 }
 
 impl PageSource for Peer {
-    fn fetch_pages(&mut self, range: PageRange) -> Option<Arc<Vec<u8>>> {
-        let mut bytes = self.store.reader.read_pages(&range).unwrap()?;
-        (self.alter_pages)(&mut bytes);
+    fn fetch_pages(&mut self, range: PageRange) -> PageList {
+        let mut pages = self.store.reader.read_pages(&range).unwrap();
+        (self.alter_pages)(&mut pages.0);
         self.fetched_page_count += u64::from(range.page_count);
-        Some(Arc::new(bytes))
+        pages
     }
+}
+
+const FIRST_PAGE: PageRange = PageRange {
+    log: IdLogKind::Permanent,
+    generation_start: 0,
+    first_page_number: 0,
+    page_count: 1,
+};
+
+fn count_served_pages(store: &Store, range: PageRange) -> usize {
+    let pages = store.reader.read_pages(&range).unwrap().0;
+    pages.iter().filter(|page| !page.is_empty()).count()
 }
 
 fn create_maintenance(store: &Store) -> Maintenance {
@@ -59,7 +71,7 @@ fn run_scrub_pass(maintenance: &mut Maintenance) {
 /// Returns false once `peer` fails at a file.
 fn repair_all_pages(maintenance: &mut Maintenance, peer: &mut Peer) -> Result<bool, StorageError> {
     while let Some(pages) = maintenance.find_damaged_pages()? {
-        if !maintenance.repair_pages(&pages, peer)? {
+        if maintenance.repair_pages(&pages, peer)? != PageRepair::Complete {
             return Ok(false);
         }
     }
@@ -129,9 +141,10 @@ fn a_start_waits_for_the_pages_although_all_nodes_prune() {
         let disk = write_pruned_disk(&script);
         (list_first_files(&disk).iter()).for_each(|name| damage_file(&disk, name));
         let mut store = script.open_store(&disk).unwrap();
-        assert_eq!(store.reader.get_awaited_height(), Some(1));
+        assert!(store.reader.is_awaiting_pages() && store.reader.is_id_log_damaged());
         assert!(repair_all_pages(&mut create_maintenance(&store), &mut peer).unwrap());
         check_execution_resumes(&script, &mut store);
+        assert!(!store.reader.is_id_log_damaged());
         script.verify_disk(&disk).unwrap();
     }
 }
@@ -156,11 +169,12 @@ fn a_lookup_waits_for_its_unreadable_page() {
 #[test]
 fn wrong_pages_of_a_peer_change_no_file() {
     let script = create_script();
-    let alterations: [fn(&mut Vec<u8>); 4] = [
-        |bytes| bytes[5] ^= 1,
-        |bytes| bytes.fill(0),
-        |bytes| bytes.truncate(bytes.len() - 1),
-        |bytes| bytes.extend([0; 4096]),
+    let alterations: [fn(&mut Vec<Vec<u8>>); 5] = [
+        |pages| pages[0][5] ^= 1,
+        |pages| pages[0].fill(0),
+        |pages| _ = pages[0].pop(),
+        |pages| pages.insert(0, vec![1; 4096]),
+        Vec::clear,
     ];
     for is_running in [false, true] {
         let disk = write_pruned_disk(&script);
@@ -224,38 +238,59 @@ fn a_peer_serves_its_newest_pages_after_a_requested_checkpoint() {
     let disk = Arc::new(SimulatedDisk::default());
     let mut store = Store::open(disk, &script.cluster.file, options).unwrap();
     script.advance_store(&mut store, STORED_HEIGHT);
-    let mut range = PageRange {
-        log: IdLogKind::Permanent,
-        first_page_number: 0,
-        page_count: 1,
-    };
-    assert_eq!(store.reader.read_pages(&range).unwrap(), None);
+    assert_eq!(count_served_pages(&store, FIRST_PAGE), 0);
     store.reader.request_checkpoint();
-    script.advance_store(&mut store, STORED_HEIGHT + 1);
-    assert!(store.reader.read_pages(&range).unwrap().is_some());
-    range.page_count = u16::MAX;
-    assert_eq!(store.reader.read_pages(&range).unwrap(), None);
-    range.first_page_number = u64::MAX;
-    assert_eq!(store.reader.read_pages(&range).unwrap(), None);
+    store.executor.finish_block().unwrap();
+    assert_eq!(count_served_pages(&store, FIRST_PAGE), 1);
+    for (generation_start, first_page_number) in [(0, u64::MAX), (u64::MAX, 0), (0, 1 << 60)] {
+        let range = PageRange {
+            generation_start,
+            first_page_number,
+            page_count: u16::MAX,
+            ..FIRST_PAGE
+        };
+        assert_eq!(count_served_pages(&store, range), 0);
+    }
+    assert_eq!(store.reader.get_damage_count(), 0);
 }
 
 #[test]
 fn a_peer_serves_no_damaged_page_and_notices_it() {
     let script = create_script();
     let disk = write_disk(&script);
-    let mut peer = Peer::from_store(open_unverified(&script, &disk));
+    let store = open_unverified(&script, &disk);
     flip_bit(&disk, PAGES_NAME, 3000);
     let range = PageRange {
-        log: IdLogKind::Permanent,
-        first_page_number: 0,
-        page_count: 1,
+        page_count: 3,
+        ..FIRST_PAGE
     };
-    assert_eq!(peer.fetch_pages(range), None);
-    assert!(peer.store.reader.is_id_log_damaged());
+    assert_eq!(count_served_pages(&store, range), 2);
+    assert!(store.reader.is_id_log_damaged());
 }
 
 #[test]
-fn only_the_damaged_range_of_a_large_file_is_fetched_and_its_rebuild_ends() {
+fn nodes_that_all_wait_for_pages_supply_each_other() {
+    let script = create_script();
+    let mut nodes = [0, 1].map(|index| {
+        let disk = write_pruned_disk(&script);
+        let window_name = &list_files(&disk, ".pages")[index];
+        disk.remove_file(window_name).unwrap();
+        flip_bit(&disk, PAGES_NAME, 3000 + 4105 * index);
+        Peer::from_store(script.open_store(&disk).unwrap())
+    });
+    for _ in 0..2 {
+        let [node, peer] = &mut nodes;
+        assert!(node.store.reader.is_awaiting_pages() && peer.store.reader.is_awaiting_pages());
+        assert!(repair_all_pages(&mut create_maintenance(&node.store), peer).unwrap());
+        nodes.reverse();
+    }
+    for node in &mut nodes {
+        check_execution_resumes(&script, &mut node.store);
+    }
+}
+
+#[test]
+fn only_the_damaged_page_of_a_large_file_is_fetched_and_its_rebuild_ends() {
     let script = Script::generate_undated(70, 600);
     let disk = script.write_disk();
     let mut peer = Peer::from_store(script.open_store(&script.write_disk()).unwrap());
@@ -268,7 +303,7 @@ fn only_the_damaged_range_of_a_large_file_is_fetched_and_its_rebuild_ends() {
     let names = list_files(&disk, "");
     assert!(maintenance.rebuild_history().unwrap());
     assert!(repair_all_pages(&mut maintenance, &mut peer).unwrap());
-    assert_eq!(peer.fetched_page_count, u64::from(MAX_FETCHED_PAGE_COUNT));
+    assert_eq!(peer.fetched_page_count, 1);
     assert!(read_file(&disk, PAGES_NAME) == expected);
     assert!(!maintenance.rebuild_history().unwrap());
     // A finished rebuild would have replaced the history's runs.

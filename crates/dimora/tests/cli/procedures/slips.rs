@@ -26,14 +26,16 @@ fn read_metrics(machine: &Machine) -> String {
     response.body_mut().read_to_string().unwrap()
 }
 
-/// Only a log from block 1 can replace the id log.
-fn damage_id_log(owner: &Machine) {
+/// Only a log from block 1 can replace the checkpoint.
+fn damage_checkpoint(owner: &Machine) {
     owner.run("systemctl stop dimora").expect_code(0);
-    let path = owner.get_path("/var/lib/dimora/data/ids-000000000000.pages");
-    let mut content = fs::read(&path).unwrap();
-    let index = content.len() / 2;
-    content[index] ^= 1;
-    fs::write(path, content).unwrap();
+    for name in ["checkpoint", "checkpoint.copy"] {
+        let path = owner.get_path(&format!("/var/lib/dimora/data/{name}"));
+        let mut content = fs::read(&path).unwrap();
+        let index = content.len() / 2;
+        content[index] ^= 1;
+        fs::write(path, content).unwrap();
+    }
     owner.run("systemctl start dimora").expect_code(0);
 }
 
@@ -47,8 +49,8 @@ fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
     let load = Load::start(&site.banks);
     wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
 
-    damage_id_log(&owners[3]);
-    wait_for_status_text(&site, "restore this node from a newer backup");
+    damage_checkpoint(&owners[3]);
+    wait_for_status_text(&site, "cannot end; restore this node from a newer backup");
     let status = site
         .ann
         .run("dimora status --cluster cluster.toml --wait 1s");
@@ -71,8 +73,8 @@ fn two_damaged_nodes_that_keep_their_votes_end_the_stall_by_a_restore() {
     (0..4).for_each(|node| configure_pruning(&site, node));
     let load = Load::start(&site.banks);
     wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
-    owners[2..].iter().for_each(damage_id_log);
-    wait_for_status_text(&site, "restore this node from a newer backup");
+    owners[2..].iter().for_each(damage_checkpoint);
+    wait_for_status_text(&site, "cannot end; restore this node from a newer backup");
     // They would go on voting until they are far behind.
     for owner in &owners[2..] {
         owner.run("systemctl stop dimora").expect_code(0);
