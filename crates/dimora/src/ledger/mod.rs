@@ -6,6 +6,7 @@ mod commands;
 mod entries;
 mod figures;
 mod format;
+mod id_search;
 mod period;
 mod positions;
 mod report;

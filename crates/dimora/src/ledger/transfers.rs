@@ -3,12 +3,12 @@
 //! The rows come from the accounts' entries. A rejection has no entry, so only a search by id
 //! finds it, in the id window.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use dimora_gateway::import::derive_text_id;
 use dimora_storage::CopyScope;
-use dimora_types::{AccountEntry, BankId, TransferId, TransferRecord};
+use dimora_types::{AccountEntry, BankId, TransferId};
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 
 use super::entries::{AccountRange, EntryMerger};
@@ -16,11 +16,7 @@ use super::format::{FormatOptions, ListPrinter};
 use super::period::{Period, PeriodOptions};
 use super::source::{CONCURRENT_QUERY_COUNT, EntryScope, LedgerSource, SourceOptions};
 use super::transfer_row::TransferRow;
-use crate::output::{Output, format_time, get_bank_name, print_diagnostic};
-
-/// An id outside the id window is searched in at most this many entries, unless a bank or a period
-/// is given. Otherwise a mistyped id would read the whole ledger.
-const MAX_UNFILTERED_ENTRY_COUNT: u64 = 1_000_000;
+use crate::output::{Output, print_diagnostic};
 
 #[derive(Args)]
 pub struct TransfersOptions {
@@ -41,11 +37,11 @@ pub struct TransfersOptions {
     source: SourceOptions,
 }
 
-struct Search {
-    source: LedgerSource,
-    bank: Option<BankId>,
+pub(super) struct Search {
+    pub source: LedgerSource,
+    pub bank: Option<BankId>,
     id: Option<TransferId>,
-    period: Period,
+    pub period: Period,
     limit: Option<u64>,
 }
 
@@ -71,84 +67,22 @@ impl TransfersOptions {
             source,
         };
         if let Some(id) = id {
-            search.print_recorded_transfers(id, &mut printer).await?;
-        }
-        if printer.item_count() == 0 {
-            search.print_entries(&mut printer).await?;
+            for row in search.find_rows_by_id(id).await? {
+                if !search.print_row(&row, &mut printer)? {
+                    break;
+                }
+            }
+        } else {
+            let print_row = |row| search.print_row(&row, &mut printer);
+            search.read_rows(search.limit, print_row).await?;
         }
         printer.finish_list::<TransferRow>()
     }
 }
 
 impl Search {
-    /// Prints the current status of each payer's transfer with `id` in the id window.
-    async fn print_recorded_transfers(
-        &mut self,
-        id: TransferId,
-        printer: &mut ListPrinter,
-    ) -> Result<()> {
-        for (payer, record) in self.source.find_records(id).await? {
-            if self
-                .bank
-                .is_some_and(|bank| bank != payer && bank != record.details.payee)
-            {
-                continue;
-            }
-            let entry = self.find_entry(payer, id, &record).await?;
-            let time = match &entry {
-                Some(entry) => Some(entry.time),
-                None => self.source.read_block_time(record.height).await?,
-            };
-            if !self.period.may_contain(record.height, time) {
-                continue;
-            }
-            let directory = self.source.extract.directory();
-            let row = TransferRow {
-                height: record.height,
-                time: time.map(format_time),
-                id,
-                payer: get_bank_name(directory, payer),
-                payee: get_bank_name(directory, record.details.payee),
-                amount: record.details.amount.format(record.details.currency),
-                currency: record.details.currency,
-                status: record.status.as_str(),
-                reason: record.status.reason(),
-                reference: entry.map(|entry| entry.reference.to_string()),
-            };
-            if !self.print_row(&row, printer)? {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    async fn find_entry(
-        &self,
-        payer: BankId,
-        id: TransferId,
-        record: &TransferRecord,
-    ) -> Result<Option<AccountEntry>> {
-        let mut ranges = self.list_ranges(Some(payer));
-        ranges.retain(|range| range.currency == record.details.currency);
-        let Some(range) = ranges.pop() else {
-            return Ok(None);
-        };
-        let is_earlier = |entry: &AccountEntry| entry.height < record.height;
-        let range = range.skip_entries(&self.source, is_earlier).await?;
-        let mut entries =
-            EntryMerger::open(&self.source, vec![range], EntryScope::Debits, None).await?;
-        while let Some((_, entry)) = entries.read_entry().await?
-            && entry.height == record.height
-        {
-            if entry.id == id && entry.counterparty.is_some() {
-                return Ok(Some(entry));
-            }
-        }
-        Ok(None)
-    }
-
     /// Returns the entries of `bank` or of all banks: those of the business day, or else all.
-    fn list_ranges(&self, bank: Option<BankId>) -> Vec<AccountRange> {
+    pub(super) fn list_ranges(&self, bank: Option<BankId>) -> Vec<AccountRange> {
         let positions = self.source.extract.positions().accounts.iter();
         let selected = positions.filter(|position| bank.is_none_or(|bank| bank == position.bank));
         let ranges = selected.map(|position| {
@@ -163,16 +97,14 @@ impl Search {
         ranges.collect()
     }
 
-    async fn print_entries(&self, printer: &mut ListPrinter) -> Result<()> {
+    /// Passes the selected rows of the accounts' entries to `accept_row`, until that returns false.
+    pub(super) async fn read_rows(
+        &self,
+        expected_count: Option<u64>,
+        mut accept_row: impl FnMut(TransferRow) -> Result<bool>,
+    ) -> Result<()> {
         let (extract, period) = (&self.source.extract, &self.period);
         let mut ranges = self.list_ranges(self.bank);
-        if let (Some(id), None) = (self.id, self.bank) {
-            let entry_count: u64 = ranges.iter().map(AccountRange::count_entries).sum();
-            ensure!(
-                entry_count <= MAX_UNFILTERED_ENTRY_COUNT || period.has_start() || period.has_end(),
-                "no transfer in the id window has id {id}; to search older ones, add --bank, --day or --from"
-            );
-        }
         if period.has_start() && !period.is_extract_day {
             let is_before = |entry: &AccountEntry| period.is_before(entry.height, entry.time);
             ranges = stream::iter(ranges)
@@ -181,7 +113,6 @@ impl Search {
                 .try_collect()
                 .await?;
         }
-        let expected_count = self.limit.filter(|_| self.id.is_none());
         // Each transfer has an entry in both of its accounts.
         let scope = self.bank.map_or(EntryScope::Debits, |_| EntryScope::All);
         let mut entries = EntryMerger::open(&self.source, ranges, scope, expected_count).await?;
@@ -190,7 +121,7 @@ impl Search {
         {
             if self.id.is_none_or(|id| id == entry.id)
                 && let Some(row) = TransferRow::from_entry(bank, &entry, extract.directory())
-                && !self.print_row(&row, printer)?
+                && !accept_row(row)?
             {
                 break;
             }

@@ -18,7 +18,7 @@ use crate::similar_ids::{build_file, import_rows};
 const HEADER: &str = "id,payee,amount,currency,value date\n";
 const HOUR: Duration = Duration::from_hours(1);
 
-fn start_cluster_with_short_id_window() -> Fixture {
+pub fn start_cluster_with_short_id_window() -> Fixture {
     start_cluster_with_id_window(5)
 }
 
@@ -41,7 +41,7 @@ fn start_cluster_with_id_window(id_window_s: u64) -> Fixture {
 }
 
 /// Repeats `command` until it settles, because a slow attempt can miss a short id window.
-fn run_until_settled(mut command: impl FnMut() -> Run) -> Run {
+pub fn run_until_settled(mut command: impl FnMut() -> Run) -> Run {
     let mut settled_run = None;
     wait_until("the transfer settles", || {
         settled_run = Some(command()).filter(|run| run.code == 0);
@@ -51,7 +51,7 @@ fn run_until_settled(mut command: impl FnMut() -> Run) -> Run {
 }
 
 /// Waits until the ledger has dropped every id that is dated now or earlier.
-fn wait_for_id_expiry(fixture: &Fixture) {
+pub fn wait_for_id_expiry(fixture: &Fixture) {
     let send = || fixture.run_as_bank(1, "transfer send --to bank-3 --amount 1");
     let id = run_until_settled(send).expect_json(0)["id"].take();
     wait_until("the id is dropped", || {

@@ -9,6 +9,9 @@ use serde_json::{Value, json};
 use crate::admin::{CLUSTER, execute_command};
 use crate::fixture::{Fixture, format_id, wait_until};
 use crate::format_1::{copy_fixture, copy_format, start_fixture};
+use crate::import_dates::{
+    run_until_settled, start_cluster_with_short_id_window, wait_for_id_expiry,
+};
 use crate::pruned_statements::{advance_time, pay, start_nodes};
 
 pub const ONLINE: &str = "--key operators/operator-1.key --timeout 60s";
@@ -142,6 +145,28 @@ fn the_nodes_and_a_directory_give_the_same_positions_transfers_and_commands() {
     for command in ["positions", "transfers", "commands"] {
         (fixture.run_as_bank(1, &format!("ledger {command}")))
             .expect_error(2, "not the key of an operator");
+    }
+}
+
+#[test]
+fn a_search_by_id_finds_older_transfers_beside_one_in_the_id_window() {
+    let fixture = start_cluster_with_short_id_window();
+    let send = |payer, options: &str| {
+        let command = format!("transfer send --to bank-2 --id INV-1 {options}");
+        run_until_settled(|| fixture.run_as_bank(payer, &command));
+    };
+    send(1, "--amount 1");
+    wait_for_id_expiry(&fixture);
+    // A reservation keeps its id in the window until it expires.
+    send(3, "--amount 3 --two-phase --expires-in 1h");
+    (fixture.run_as_bank(2, "transfer accept INV-1 --from bank-3")).expect_code(0);
+    wait_for_directory(&fixture);
+    for source in [ONLINE, OFFLINE] {
+        let report = read_ledger(&fixture, source, "transfers --id INV-1");
+        assert_eq!(
+            select_fields(&report["transfers"], "payer amount status"),
+            json!([["bank-1", "1.00", "settled"], ["bank-3", "3.00", "settled"]])
+        );
     }
 }
 
