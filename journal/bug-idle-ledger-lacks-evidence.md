@@ -7,7 +7,7 @@ No log or data directory of that run was kept. A lost record would break R5.
 
 | attempt | runs |
 |---|---|
-| upgrades of the fixture of format 2 | 36 |
+| upgrades of the fixture of format 2 | 36, in none of which a view ended |
 | handovers during staggered restarts of 2d7b256 | 60 |
 | simulated upgrades | 400 |
 | simulated upgrades with an unprepared proposal of rule version 1, 2 or 3, and starts up to 0.2, 2 or 6 s apart | 300. Every ended view had its record less than 1 s after the first view change |

@@ -1,43 +1,31 @@
-# Open findings after rule version 3
+# Open findings
 
 Models tested each area anew, and then each group of fixes. **Nearly every tester found something, and most found a fault in a fix**, so expect more. Each fixed
-bug has a `bug-*.md` entry. This entry lists what is open; the README describes it for users. Every test in the table runs, and is expected to fail.
+bug has a `bug-*.md` entry. This entry lists what is open; `docs/known-issues.md` and the threat model describe it for users. Every test in the table runs, and is expected to fail.
 
 | finding | what was tried | test |
 |---|---|---|
-| An undated repeat after the id window pays again | Fixed if the copy or retry is dated inside the window. A later one cannot be told from the reuse of an id (`bug-held-retry.md`) | `copy_of_an_undated_file_is_not_paid_after_the_id_window` |
-| An id that changed unseen pays again; a new id that resembles a paid one is refused | Up to 250 ids of a CSV file are looked up in their other spellings, at 20 to 47 reads each and more for a date, and an unquoted `01/01/27` is refused. Only English names of months are looked up. Looking up `17.2` for `17.20` was not attempted, since it would refuse the counter `5.10` after `5.1` (`bug-id-variants.md`) | `id_in_a_spelling_that_is_not_looked_up_is_not_paid_again`, `single_row_that_has_lost_its_zeros_is_found_in_a_large_file`, `id_with_a_german_month_that_has_become_a_date_is_not_paid_again`, `transaction_without_a_uetr_keeps_its_id_in_another_message`, `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
-| Prose does not stop a row | Refusing every title and note would refuse 58 of 144 ordinary variants (`bug-contradicting-text.md`). Comparing amounts under unknown labels refused ordinary titles, and was taken back (`bug-control-total.md`) | `row_is_refused_for_any_note_that_withholds_it`, `total_after_an_unknown_label_is_compared`, `count_after_an_unknown_label_is_compared`, `lower_total_after_a_phrase_is_compared` |
-| A title's future date such as `15 Feb 28` is not compared without a label | Comparing it in every title refused sort codes and `8 Jan (28 payments)`, and was taken back (`bug-title-not-compared.md`) | `short_future_date_without_a_label_is_refused` |
-| A correct title resembles a future date or a scale | It is the cost of the wider checks of titles, which stop wrong payments. Narrowing them further was not attempted (`bug-title-not-compared.md`) | `title_with_a_version_that_resembles_a_future_date_is_accepted`, `title_with_an_initial_that_resembles_a_scale_is_accepted` |
+| A rewritten id pays again | Guards catch 2,035 of 2,067 LibreOffice rewrites. The rest change the value and keep the form (`id-guards.md`) | `rewrite_that_changes_the_value_and_keeps_the_form_is_a_repeat` |
+| A new id resembles a rewrite | It has the bytes of one (`id-guards.md`) | `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
+| An id is reused within the window | Fixed if the settlement day differs. Otherwise it has the bytes of a retry (`reused-id-on-another-day.md`) | `text_id_with_only_another_creation_time_is_no_duplicate` |
+| Damage leaves a well-formed row | It has the bytes of an ordinary row (`one-reading.md`) | **none** |
+| A node without permission to prune lacks old blocks | Fetching them would fill small disks after the upgrade (`retention-rule.md`) | **none** |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bug-report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
-| A shifted row has as many cells as the header | It is also an ordinary row (`bug-shifted-cells.md`) | `whole_amount_between_text_and_a_number_column_is_refused` |
-| Short rows and quoted lines | Fixed where the second payee is in a reference or a note, or another row is short. Otherwise the damaged file has the bytes of an ordinary one (`bug-joined-short-rows.md`, `bug-stray-quotes.md`) | `joined_rows_whose_second_payee_is_in_a_name_column_are_refused`, `quoted_line_that_resembles_a_transfer_is_accepted`, `row_whose_numeric_reference_equals_a_member_id_is_accepted` |
 | A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bug-fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
-| A UETR that was first sent without customers is reused | A conflict for every such repeat also refuses the true ones (`bug-reused-uetr.md`) | `uetr_that_was_first_sent_without_customers_is_a_conflict` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bug-hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
 | A conflict is `PDNG` | `BLCK` means frozen funds, and was undone (`bug-conflict-status.md`) | `transaction_status_alone_shows_that_a_conflict_is_final` |
-| A call's own resend reads as a duplicate | Fixed while f+1 nodes answer a query | `second_execution_is_no_duplicate_while_the_nodes_answer_no_query` |
 | Records of 96ac404 | No replay executes such a command; the state lacks the rest (`bug-unchecked-commands.md`) | `a_command_that_version_1_rejected_for_its_number_never_executes`, `a_colliding_reference_conflicts_with_a_version_1_record` |
 | A gradual clock error | Following it let an expired attempt settle under slow clocks (`bug-slow-clocks-expire-reservations.md`) | `ledger_time_follows_the_correction_of_a_gradual_error` |
-| A statement is short while the nodes' and the reader's clocks are slow | The reader's clock now detects slow nodes. If it is slow too, nothing differs from corrected fast clocks (`bug-statement-during-slow-clocks.md`) | `search_by_time_is_right_while_the_clocks_of_the_nodes_and_the_client_are_slow` |
-| A statement ends in the future under fast clocks | Ending it at the reader's clock dropped the newest entries for a slow reader, and was undone (`bug-camt-chain-under-clock-errors.md`) | `consecutive_camts_are_complete_if_one_is_read_under_fast_clocks` |
-| Slow clocks that are corrected gradually | A refusal in the client also hit corrected fast clocks for good, and was undone. No ledger rule was tried (`bug-camt-chain-under-clock-errors.md`) | `an_entry_keeps_its_period_if_slow_clocks_are_corrected_gradually` |
-| The usable `from` is in the future after fast clocks | Not attempted. The nodes name an uncorrected time, without its height | `pruning_error_names_a_past_time_after_fast_clocks` |
 | Wrong clocks at the upgrade | An outage under slow clocks and corrected fast clocks give the same stamps. An exemption for the second paid twice, and was undone (`bug-not-found-before-the-upgrade.md`) | `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`, `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade` |
 | A clock error beside an outage; a reservation under fast clocks | Two histories with different true times give one state | `an_entry_keeps_its_period_if_the_error_outlasts_it`, `a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed` |
 | More than f journals are lost | The stall is required; resuming from it is a feature | `ledger_resumes_after_the_loss_of_more_than_f_journals` |
-| A reinstalled quorum starts a second ledger | A marker covers lost directories, and a date in the nonce files over 30 days old (`bug-second-ledger.md`) | `quorum_of_reinstalled_nodes_starts_no_second_ledger` |
 | f nodes have missed a key change | A lease covers fewer than f, and `admin submit` checks the rest for one change (`bug-early-revocation.md`) | `f_nodes_that_have_missed_the_key_replacement_sign_no_abandoned_proposal`, `node_that_is_cut_off_signs_no_abandoned_proposal_within_its_lease` |
 | Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bug-copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
 | A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bug-unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
 | A moved archive before a lost block | Only the hash chain proves its segments (`bug-archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
 | A second restore is refused needlessly | Not attempted: the restore does not read the archive (`bug-restore-drops-unarchived-segments.md`) | **none** |
-| An archive that hangs | One thread does all maintenance, without a timeout. A bounded wait at the stop and an early reset of the gauge both failed (`bug-hung-archive-blocks-maintenance.md`) | `the_maintenance_continues_while_the_archive_hangs` |
 | A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
 | A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
-| The usable start after two losses skips stored entries | A second search in the client did not correct it. The node's time bound is late (`bug-lost-entries-as-prefix.md`) | `pruning_error_skips_no_stored_entry_between_two_losses` |
-| A statement from the named start fails at a later loss | Not attempted. A statement cannot show a gap, and a later start would skip stored entries | `statement_from_the_named_start_is_readable_after_two_losses` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
 | A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bug-refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
 | A stale cluster file | Fixed for a client that gets a current correct node's list (`bug-stale-file-forks.md`, `bug-fork-beside-lagging-node.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
@@ -73,18 +61,18 @@ bug has a `bug-*.md` entry. This entry lists what is open; the README describes 
 
 - One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s.
 - With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane.
-- Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun.
+- Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun. About 800 attempts did not repeat that (`bug-idle-ledger-lacks-evidence.md`).
 - With lasting syncs of 2.1 s a restarted node needed 26 s to vote, and two restarts 30 s apart stalled payments for 59 s.
-- With different damage on each pruning node, a refusal sometimes named no usable start.
 - After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
 - `cluster update` refuses a file whose ACL gives its group nothing if the caller cannot keep that group. The file stays unchanged.
+- One import took 21 s instead of 3 s on an overloaded host.
+- With twice the operations in the simulator's load, seed 231423 left up to 12 requests unanswered for 60 s while blocks flowed, and passed with 600 s (`repeat-checks.md`).
 
 ## Leads, by reading
 
 These have no test.
 
 - 2f+1 lists from only hostile and lagging nodes end the comparison of updates.
-- `status --history` may miss a history run that is deleted under a running node. A crash before the next checkpoint loses a deleted file of the id log, as the README says.
 - A peer that delays its handshake gets up to 20 s for each response in a repair. A peer link below about 1.7 kB/s closes as silent, since a TLS record has 16 KiB.
 - `--previous` is refused if the segment before the archived ones is damaged. With a snapshot it leaves older segments in the previous directory.
 
