@@ -86,12 +86,12 @@ impl<T> Signed<T> {
 
     /// Like [`Signed::verify`], but a retiring key does not count.
     pub fn verify_under_current_key(&self, committee: &Committee) -> bool {
-        let message = compute_signing_digest(committee.cluster_id(), &self.digest);
+        let compute_message = || compute_signing_digest(committee.cluster_id(), &self.digest);
         let key = committee.get_key(self.signer);
         key.filter(|key| !committee.is_revoked(key))
             .is_some_and(|key| {
                 self.verified_under.get() == Some(&(*key, *committee.cluster_id()))
-                    || key.verify(&message, &self.signature)
+                    || key.verify(&compute_message(), &self.signature)
             })
     }
 
