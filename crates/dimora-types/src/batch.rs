@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::batch_banks::BatchBanks;
 use crate::batch_verifier::BatchVerifier;
 use crate::encoding::decode_list;
 use crate::hash::{Digest, Hasher, Link, Tip};
@@ -36,6 +37,8 @@ pub struct Batch {
     operation_count: usize,
     #[borsh(skip)]
     link: OnceLock<Link>,
+    #[borsh(skip)]
+    banks: OnceLock<BatchBanks>,
 }
 
 impl Batch {
@@ -54,6 +57,7 @@ impl Batch {
             operation_count: requests.iter().map(|it| it.operation_count()).sum(),
             requests,
             link: OnceLock::new(),
+            banks: OnceLock::new(),
         }
     }
 
@@ -90,6 +94,17 @@ impl Batch {
     /// The sum of [`SignedRequest::operation_count`].
     pub fn operation_count(&self) -> usize {
         self.operation_count
+    }
+
+    /// Decoding a batch computes this, so that the core's thread need not.
+    pub fn banks(&self) -> &BatchBanks {
+        self.banks.get_or_init(|| {
+            let submitters = self
+                .requests
+                .iter()
+                .filter_map(|it| it.submitter().as_bank());
+            BatchBanks::new(submitters, self.requests.iter().flat_map(|it| it.banks()))
+        })
     }
 
     pub fn link(&self) -> Link {
@@ -148,6 +163,9 @@ impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (lane, parent, timestamp) = BorshDeserialize::deserialize_reader(reader)?;
         let requests = decode_list::<MAX_BATCH_REQUEST_COUNT, _>(reader)?;
-        Ok(Self::new(lane, parent, timestamp, requests))
+        let batch = Self::new(lane, parent, timestamp, requests);
+        // The requests are still in this thread's cache.
+        batch.banks();
+        Ok(batch)
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use dimora_types::{BankId, Committee, Digest, InstanceId, SecretKey};
+use dimora_types::{BankId, BatchBanks, Committee, Digest, InstanceId, SecretKey};
 use dimora_watchdog::{Conditions, Watchdog, WatchdogConfig};
 use peak_alloc::PeakAlloc;
 use rand::SeedableRng;
@@ -67,8 +67,7 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
                 lane,
                 height,
                 TRANSFERS_PER_BATCH as u64,
-                batch.iter().copied(),
-                std::iter::empty(),
+                BatchBanks::new(batch.iter().copied(), std::iter::empty()),
             );
         }
         watchdog.record_certified(&get_heights(15), now);

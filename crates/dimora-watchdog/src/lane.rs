@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use dimora_types::{BankId, Height, get_epoch_origin};
+use dimora_types::{BankId, BatchBanks, Height, get_epoch_origin};
 
 use crate::config::WatchdogConfig;
 use crate::limits::{CERTIFICATE_ALLOWANCE, FORWARDING_DELAY};
@@ -59,9 +59,9 @@ impl Lane {
         if self.transfer_counts.len() > self.max_batch_count {
             self.transfer_counts.pop_first();
         }
-        self.bank_reference_count += banks.ids.len();
+        self.bank_reference_count += banks.ids().len();
         let replaced = self.banks.insert(height, banks);
-        self.bank_reference_count -= replaced.map_or(0, |old| old.ids.len());
+        self.bank_reference_count -= replaced.map_or(0, |old| old.ids().len());
         while self.bank_reference_count > self.max_bank_reference_count
             || self.banks.len() > self.max_batch_count
         {
@@ -166,7 +166,7 @@ impl Lane {
         let batches = self
             .banks
             .range((Excluded(after), Included(through.max(after))));
-        batches.map(|(height, banks)| (*height, &*banks.ids))
+        batches.map(|(height, banks)| (*height, banks.ids()))
     }
 
     /// Counts the transfers above height `after` and up to height `through`. A batch whose payload
@@ -199,32 +199,6 @@ impl Lane {
         self.bank_reference_count -= self
             .banks
             .pop_first()
-            .map_or(0, |(_, banks)| banks.ids.len());
-    }
-}
-
-/// The distinct banks of a batch.
-pub struct BatchBanks {
-    /// The submitters, who wait for the batch, and then those that are only payees.
-    pub ids: Box<[BankId]>,
-    pub submitter_count: usize,
-}
-
-impl BatchBanks {
-    pub fn new(
-        submitters: impl Iterator<Item = BankId>,
-        payees: impl Iterator<Item = BankId>,
-    ) -> Self {
-        let [submitters, mut payees] =
-            [submitters.collect(), payees.collect()].map(|mut banks: Vec<_>| {
-                banks.sort_unstable();
-                banks.dedup();
-                banks
-            });
-        payees.retain(|bank| submitters.binary_search(bank).is_err());
-        Self {
-            submitter_count: submitters.len(),
-            ids: [submitters, payees].concat().into(),
-        }
+            .map_or(0, |(_, banks)| banks.ids().len());
     }
 }

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use dimora_types::{
-    BankId, Height, HeldBatch, MAX_HELD_BATCH_COUNT, MAX_NAMED_BANK_COUNT, NodeId, convert_to_ms,
+    BankId, BatchBanks, Height, HeldBatch, MAX_HELD_BATCH_COUNT, MAX_NAMED_BANK_COUNT, NodeId,
+    convert_to_ms,
 };
 
 use crate::banks::BankTable;
-use crate::lane::BatchBanks;
 
 /// A batch that was late but never overtaken is forgotten after this long.
 const RETENTION: Duration = Duration::from_secs(10);
@@ -71,8 +71,8 @@ impl Suspects {
         suspect.is_overtaken |= hold.is_overtaken;
         suspect.observed_at = time;
         if let (true, Some(banks)) = (suspect.banks.is_empty(), hold.banks) {
-            suspect.banks = banks.ids[..banks.ids.len().min(MAX_BATCH_BANK_COUNT)].to_vec();
-            suspect.submitter_count = banks.submitter_count;
+            suspect.banks = banks.ids()[..banks.ids().len().min(MAX_BATCH_BANK_COUNT)].to_vec();
+            suspect.submitter_count = banks.submitter_count();
         }
         self.batches
             .retain(|other| other.is_overtaken || time < other.observed_at + RETENTION);

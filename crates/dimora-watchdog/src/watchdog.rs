@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use dimora_types::{
-    BankId, Committee, Finding, Height, InstanceId, InstanceMeasurement, NodeId, Rule, View,
+    BatchBanks, Committee, Finding, Height, InstanceId, InstanceMeasurement, NodeId, Rule, View,
     WatchdogStatus, convert_to_ms,
 };
 
@@ -14,7 +14,6 @@ use crate::banks::BankTable;
 use crate::clock::ObservationClock;
 use crate::config::WatchdogConfig;
 use crate::findings::{Findings, Violation};
-use crate::lane::BatchBanks;
 use crate::lane::Lane;
 use crate::latency::LatencyEstimate;
 use crate::limits::{
@@ -100,16 +99,14 @@ impl Watchdog {
         }
     }
 
-    /// Records a batch's payload, which may arrive late or never. A bank may repeat.
+    /// Records a batch's payload, which may arrive late or never.
     pub fn record_batch(
         &mut self,
         lane: NodeId,
         height: Height,
         transfer_count: u64,
-        submitters: impl Iterator<Item = BankId>,
-        payees: impl Iterator<Item = BankId>,
+        banks: BatchBanks,
     ) {
-        let banks = BatchBanks::new(submitters, payees);
         if let Some(lane) = self.lanes.get_mut(lane.index()) {
             lane.record_batch(height, transfer_count, banks);
         }
@@ -380,7 +377,7 @@ impl Watchdog {
             };
             let banks = lane.get_banks(height);
             self.banks
-                .record_held(banks.map_or(&[], |it| &it.ids), delay, time);
+                .record_held(banks.map_or(&[], BatchBanks::ids), delay, time);
             let hold = Hold {
                 lane: NodeId(index),
                 height,

@@ -10,14 +10,11 @@ use crate::lanes::Lanes;
 impl Replacement {
     pub fn record_batch(&mut self, batch: &SignedBatch) {
         let transfer_count = batch.transfer_count() as u64;
-        let submitters = (batch.requests().iter()).filter_map(|it| it.submitter().as_bank());
-        let payees = batch.requests().iter().flat_map(|it| it.banks());
         self.watchdog.record_batch(
             batch.lane(),
             batch.height(),
             transfer_count,
-            submitters,
-            payees,
+            batch.banks().clone(),
         );
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{BankId, Committee, Digest, Finding, InstanceId, NodeId, SecretKey};
+use dimora_types::{BankId, BatchBanks, Committee, Digest, Finding, InstanceId, NodeId, SecretKey};
 use dimora_watchdog::{Conditions, Watchdog, WatchdogConfig};
 
 pub const STEP_MS: u64 = 25;
@@ -106,8 +106,12 @@ impl Observer {
             let payees =
                 (0..self.payee_count).map(|index| get_quiet_bank(lane, self.height + 1 + index));
             let banks = banks.into_iter().chain(extra.map(|bank| bank.0));
-            self.watchdog
-                .record_batch(NodeId(lane as u8), self.height, 10, banks, payees);
+            self.watchdog.record_batch(
+                NodeId(lane as u8),
+                self.height,
+                10,
+                BatchBanks::new(banks, payees),
+            );
         }
         self.watchdog
             .record_certified(&[self.height; LANE_COUNT], self.now);
