@@ -3,7 +3,7 @@
 //! Every submission completes exactly once, with a verified receipt or an error. A pending request
 //! either has a holder, which is a node that it was sent to, or is in `parked`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,9 @@ use crate::effect::{CallId, Effect};
 use crate::error::DispatchError;
 use crate::monitor::{EntryMonitor, OrderCheck};
 use crate::node_set::NodeSet;
+use crate::parked::ParkedRequests;
 use crate::pending::{PendingQuery, PendingRequest};
+use crate::retries::FailedRequests;
 use crate::router::Router;
 use crate::statistics::ClientStatistics;
 
@@ -31,15 +33,14 @@ pub struct Dispatcher {
     /// By sequence number, so the oldest is first.
     pub(crate) pending: BTreeMap<u64, PendingRequest>,
     pub(crate) sequences: foldhash::HashMap<Digest, u64>,
-    pub(crate) parked: BTreeSet<u64>,
+    pub(crate) parked: ParkedRequests,
+    pub(crate) failed_requests: FailedRequests,
     /// The overdue requests that are being resent.
     pub(crate) resent: Vec<u64>,
     pub(crate) is_next_sample_newest: bool,
     pub(crate) order_checks: Vec<OrderCheck>,
     pub(crate) queries: BTreeMap<u64, PendingQuery>,
     pub(crate) next_sequence: u64,
-    /// The requests before this one would probably time out before their receipt, if they were sent now.
-    pub(crate) first_timely_sequence: u64,
     /// The time from the submission to the receipt of the last request that got one.
     pub(crate) last_latency: Duration,
     /// The age at which a request is first resent, which follows the recent latency.
@@ -66,13 +67,13 @@ impl Dispatcher {
             monitor: EntryMonitor::default(),
             pending: BTreeMap::new(),
             sequences: foldhash::HashMap::default(),
-            parked: BTreeSet::new(),
+            parked: ParkedRequests::default(),
+            failed_requests: FailedRequests::default(),
             resent: Vec::new(),
             is_next_sample_newest: false,
             order_checks: Vec::new(),
             queries: BTreeMap::new(),
             next_sequence: 0,
-            first_timely_sequence: 0,
             last_latency: Duration::ZERO,
             last_receipt_at: Duration::ZERO,
             last_tick_at: Duration::ZERO,
@@ -139,6 +140,7 @@ impl Dispatcher {
         let sequence = self.allocate_sequence();
         self.sequences.insert(request.digest(), sequence);
         let pending = PendingRequest {
+            earlier_attempt: self.failed_requests.take_attempt(&request.digest()),
             request,
             submitted_at: now,
             held_since: now,
@@ -153,7 +155,7 @@ impl Dispatcher {
         };
         self.pending.insert(sequence, pending);
         if !self.parked.is_empty() || !self.add_holder(sequence, now) {
-            self.parked.insert(sequence);
+            self.parked.insert(sequence, &self.pending[&sequence]);
             self.send_parked(now);
         }
     }
@@ -166,7 +168,7 @@ impl Dispatcher {
     pub(crate) fn remove_request(&mut self, sequence: u64) -> Option<PendingRequest> {
         let pending = self.pending.remove(&sequence)?;
         self.sequences.remove(&pending.request.digest());
-        self.parked.remove(&sequence);
+        self.parked.remove(sequence, &pending);
         self.resent.retain(|other| *other != sequence);
         pending
             .holders

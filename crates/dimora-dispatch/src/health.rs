@@ -176,8 +176,14 @@ impl NodeHealth {
             self.failure_count = self.failure_count.saturating_add(1);
         }
         self.window = self.outstanding_count.max(1);
-        if failure == NodeFailure::Refused(Refusal::Overloaded) {
-            self.overloaded_until = now + FAILURE_LIFETIME;
+        match failure {
+            NodeFailure::Refused(Refusal::Overloaded) => {
+                self.overloaded_until = now + FAILURE_LIFETIME;
+            }
+            // The node has no pending requests left, and the window of 1 that an outage leaves says
+            // nothing about its capacity afterwards.
+            NodeFailure::Refused(Refusal::NoQuorum { .. }) => self.overloaded_until = now,
+            _ => {}
         }
         self.failure = Some((failure, now));
     }

@@ -6,6 +6,7 @@ use dimora_types::{ClientMessage, NodeId};
 
 use crate::dispatcher::Dispatcher;
 use crate::node_set::NodeSet;
+use crate::parked::ParkedCursor;
 use crate::pending::Holder;
 use crate::pings::Upload;
 use crate::uploads::LARGE_REQUEST_BYTES;
@@ -33,7 +34,7 @@ impl Dispatcher {
         let Some(node) = preferred.or_else(|| self.router.select_node(excluded, now)) else {
             return false;
         };
-        let is_resend = pending.recipients.count() > 0;
+        let is_resend = pending.was_sent();
         pending.recipients.insert(node);
         if pending.holders.is_empty() {
             pending.held_since += now.saturating_sub(pending.parked_at);
@@ -81,7 +82,7 @@ impl Dispatcher {
         self.router.release(node);
         if pending.holders.is_empty() {
             pending.parked_at = now;
-            self.parked.insert(sequence);
+            self.parked.insert(sequence, pending);
         }
         true
     }
@@ -95,29 +96,16 @@ impl Dispatcher {
         }
     }
 
-    /// Sends parked requests, oldest first, until no node can take more. Those about to time out go
-    /// last and newest first: under overload, every request would otherwise be sent too late.
+    /// Sends parked requests until no node can take more.
     pub(crate) fn send_parked(&mut self, now: Duration) {
-        let mut start = self.first_timely_sequence;
-        while let Some(&sequence) = self.parked.range(start..).next() {
-            if !self.try_send_parked(sequence, now) {
+        let mut cursor = ParkedCursor::Start;
+        while let Some(sequence) = self.parked.find_next(&mut cursor) {
+            if self.add_holder(sequence, now) {
+                self.parked.remove(sequence, &self.pending[&sequence]);
+            } else if self.pending[&sequence].refusers.count() == 0 {
+                // No node is excluded for this request alone, so none can take a later one.
                 return;
             }
-            start = sequence + 1;
         }
-        let mut end = self.first_timely_sequence;
-        while let Some(&sequence) = self.parked.range(..end).next_back()
-            && self.try_send_parked(sequence, now)
-        {
-            end = sequence;
-        }
-    }
-
-    /// Returns false if no node can take any request now.
-    fn try_send_parked(&mut self, sequence: u64, now: Duration) -> bool {
-        if self.add_holder(sequence, now) {
-            return self.parked.remove(&sequence);
-        }
-        self.pending[&sequence].refusers.count() > 0
     }
 }

@@ -7,6 +7,7 @@ use dimora_types::{NodeId, Refusal, SignedRequest};
 
 use crate::effect::CallId;
 use crate::node_set::NodeSet;
+use crate::retries::EarlierAttempt;
 
 /// A node that a request was sent to, and from which the dispatcher awaits its receipt.
 #[derive(Clone, Copy)]
@@ -18,6 +19,8 @@ pub(crate) struct Holder {
 pub(crate) struct PendingRequest {
     pub request: Arc<SignedRequest>,
     pub submitted_at: Duration,
+    /// Present if an earlier submission of the request has failed.
+    pub earlier_attempt: Option<EarlierAttempt>,
     /// When the resend delay started, plus the time without a holder, for which no node is to blame.
     pub held_since: Duration,
     /// The number of nodes that were shown to hold the request.
@@ -36,6 +39,13 @@ pub(crate) struct PendingRequest {
     pub refusals: Vec<Refusal>,
     /// More than one if the same request was submitted again while it was pending.
     pub calls: Vec<CallId>,
+}
+
+impl PendingRequest {
+    /// Returns true if some node has been sent the request, in this submission or an earlier one.
+    pub fn was_sent(&self) -> bool {
+        self.recipients.count() > 0 || self.earlier_attempt.is_some_and(|it| it.was_sent)
+    }
 }
 
 pub(crate) struct PendingQuery {

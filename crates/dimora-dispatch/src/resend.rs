@@ -10,6 +10,7 @@ use std::time::Duration;
 use crate::dispatcher::Dispatcher;
 use crate::error::{DispatchError, NodeFailure};
 use crate::pending::PendingRequest;
+use crate::retries::EarlierAttempt;
 
 pub(crate) const RESEND_WINDOW: usize = 4;
 /// The time after which a holder of a resent request gets it again, in case it has dropped it.
@@ -25,6 +26,7 @@ impl Dispatcher {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
         self.expire_requests(now);
+        self.failed_requests.forget_old_failures(&self.config, now);
         self.mark_late_requests(now);
         self.expire_queries(now);
         self.monitor_entry_node(now);
@@ -70,6 +72,11 @@ impl Dispatcher {
             } else {
                 return;
             };
+            let attempt = EarlierAttempt {
+                first_sequence: (oldest.earlier_attempt).map_or(sequence, |it| it.first_sequence),
+                was_sent: oldest.was_sent(),
+            };
+            (self.failed_requests).record_failure(oldest.request.digest(), attempt, now);
             self.fail_request(sequence, error);
         }
     }
@@ -81,10 +88,10 @@ impl Dispatcher {
         let allowance = timeout - self.last_latency.clamp(timeout / 4, timeout / 4 * 3);
         let late = self
             .pending
-            .range(self.first_timely_sequence..)
+            .range(self.parked.first_timely_sequence..)
             .take_while(|(_, pending)| now.saturating_sub(pending.submitted_at) >= allowance);
         if let Some((sequence, _)) = late.last() {
-            self.first_timely_sequence = sequence + 1;
+            self.parked.first_timely_sequence = sequence + 1;
         }
     }
 
@@ -167,7 +174,7 @@ impl Dispatcher {
             && !self.is_copy_deferred(&self.pending[&sequence], now)
             && self.add_holder(sequence, now)
         {
-            self.parked.remove(&sequence);
+            self.parked.remove(sequence, &self.pending[&sequence]);
         }
     }
 }

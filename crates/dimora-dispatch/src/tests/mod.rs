@@ -4,6 +4,7 @@ mod busy_machine;
 mod collusion;
 mod model;
 mod outages;
+mod retries;
 mod uploads;
 
 use std::time::Duration;
