@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use dimora_consensus::Config;
+use dimora_dispatch::DispatchConfig;
+use dimora_service::BankLimits;
 use dimora_storage::StoreOptions;
 use dimora_types::DEFAULT_ID_WINDOW;
 
@@ -26,6 +28,8 @@ pub struct SimulationConfig {
     pub processing_latency: Duration,
     /// Added to the execution of a block for each of its transfers.
     pub execution_time_per_transfer: Duration,
+    /// If set, banks use the production dispatcher, and nodes the production service.
+    pub real_banks: Option<RealBanks>,
     /// How long a node collects inputs before it polls its core.
     pub poll_delay: Duration,
     /// If true, the operators authorize the founding for every start before the first block.
@@ -34,6 +38,38 @@ pub struct SimulationConfig {
     pub has_tick_checks: bool,
     /// Prints what the nodes report, and every fault, to standard error.
     pub is_traced: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RealBanks {
+    pub client: DispatchConfig,
+    /// The time after a retryable error at which a bank submits the request again. With `None` it
+    /// gives up, and the request stops being pending.
+    pub retry_delay: Option<Duration>,
+    pub limits: BankLimits,
+    pub costs: WorkCosts,
+}
+
+/// The processor time of a node's work for the banks. Signatures have a thread of their own.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WorkCosts {
+    pub handshake_time: Duration,
+    /// Reading one message of a bank, whether it is admitted or refused.
+    pub message_time: Duration,
+    /// Checking one request's signature, on admission or in another lane's batch.
+    pub signature_time: Duration,
+}
+
+impl Default for RealBanks {
+    /// Has the production settings, the testbed's delay of a retry, and no costs.
+    fn default() -> Self {
+        Self {
+            client: DispatchConfig::default(),
+            retry_delay: Some(Duration::from_millis(100)),
+            limits: BankLimits::default(),
+            costs: WorkCosts::default(),
+        }
+    }
 }
 
 impl SimulationConfig {
@@ -54,6 +90,7 @@ impl SimulationConfig {
             disk_time_per_byte: Duration::ZERO,
             processing_latency: Duration::from_millis(1),
             execution_time_per_transfer: Duration::ZERO,
+            real_banks: None,
             poll_delay: Duration::ZERO,
             is_founding_automatic: true,
             has_tick_checks: true,

@@ -29,8 +29,11 @@ pub enum Fault {
         targets: Vec<NodeId>,
         conditions: LinkConditions,
     },
-    /// Nodes on different sides cannot reach each other. Banks reach every node.
+    /// Nodes on different sides cannot reach each other. A real client is on the side of its bank's
+    /// home node, and an imitated one reaches every node.
     Partition { sides: Vec<Vec<NodeId>> },
+    /// No real client reaches any node. Imitated ones are not affected.
+    BanksOffline,
     /// The node counts as faulty from then on, even after the behaviour stops.
     Hostile {
         node: NodeId,

@@ -32,14 +32,14 @@ mod violation;
 
 pub use banks::{Load, LoadId, Mix};
 pub use checker::History;
-pub use config::SimulationConfig;
+pub use config::{RealBanks, SimulationConfig, WorkCosts};
 pub use disk::{DiskImage, SimulatedDisk};
 pub use exploration::{SeedRun, repair_nodes_in_turn, revoke_key_during_outage, run_seed};
 pub use fault::{BackupForgery, CrashKind, DiskDamage, Fault, FaultId, Restore};
 pub use fingerprint::Fingerprint;
 pub use network::{LinkConditions, Topology};
 pub use random::Random;
-pub use record::{Completion, Record, Replacement};
+pub use record::{Completion, FailedAttempt, Record, Replacement};
 pub use search::{Candidate, Checks, Search, Trial, TrialRun};
 pub use simulation::Simulation;
 pub use violation::{Property, Violation};

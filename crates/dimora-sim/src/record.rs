@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dimora_consensus::{Event, HaltReason};
+use dimora_dispatch::DispatchError;
 use dimora_types::{BankId, Height, NodeId, Rule, View};
 
 use crate::fingerprint::Fingerprint;
@@ -15,6 +16,8 @@ pub struct Record {
     pub replacements: Vec<Replacement>,
     /// One entry per verified receipt, in order of arrival.
     pub completions: Vec<Completion>,
+    /// One entry per error that a real client has returned to its bank.
+    pub failed_attempts: Vec<FailedAttempt>,
     /// The number of submissions that a node has refused.
     pub refusal_count: u64,
     /// The number of receipts that a bank received and that did not verify.
@@ -64,6 +67,14 @@ pub struct Completion {
     /// The master view in which the request's block was proposed.
     pub view: View,
     pub lane: NodeId,
+}
+
+#[derive(Clone, Debug)]
+pub struct FailedAttempt {
+    pub bank: BankId,
+    pub started_at: Duration,
+    pub failed_at: Duration,
+    pub error: DispatchError,
 }
 
 impl Completion {

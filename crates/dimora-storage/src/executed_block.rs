@@ -14,6 +14,7 @@ pub struct RequestOutcome {
     pub outcome: Outcome,
 }
 
+#[derive(Clone)]
 pub struct ExecutedBlock {
     pub header: BlockHeader,
     /// One per request, in the order of `Block::requests`.

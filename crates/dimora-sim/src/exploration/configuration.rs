@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use dimora_consensus::VerificationPolicy;
 
-use crate::{Random, SimulationConfig, Topology};
+use crate::{Random, RealBanks, SimulationConfig, Topology, WorkCosts};
+
+/// The other seeds keep the imitated banks, whose unlimited resends are harder on the core.
+const REAL_BANKS_PROBABILITY: f64 = 0.5;
 
 pub fn draw_config(random: &mut Random) -> SimulationConfig {
     let (node_count, intervals_ms): (usize, &[u64]) = match random.draw_index(100) {
@@ -43,6 +46,17 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     store.id_memtable_record_count = store.checkpoint_transfer_count * 3 / 2;
     store.id_filter_bytes = random.choose_value(&[0, store.id_filter_bytes]);
     store.startup_verification_bytes = random.choose_value(&[0, store.startup_verification_bytes]);
+    if random.draw_bool(REAL_BANKS_PROBABILITY) {
+        let signature_time = Duration::from_micros(random.choose_value(&[0, 50, 2000]));
+        config.real_banks = Some(RealBanks {
+            costs: WorkCosts {
+                handshake_time: 5 * signature_time,
+                message_time: signature_time / 5,
+                signature_time,
+            },
+            ..RealBanks::default()
+        });
+    }
     config
 }
 

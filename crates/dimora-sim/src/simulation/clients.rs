@@ -1,7 +1,8 @@
 //! The path of a request: from a bank through an entry node, and back as a verified receipt.
 //!
-//! Like the client library, a bank resends through a second node after a timeout or a refusal, and
-//! through f+1 soon after. It moves to the node whose lane carried its request.
+//! Unless `real_banks` takes the request, an imitation of the client library resends it through a
+//! second node after a timeout or a refusal, and through f+1 soon after. It moves to the node whose lane
+//! carried its request.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,20 +112,26 @@ impl Simulation {
             attempt_count: 0,
         };
         self.pending_requests.insert(digest, pending);
-        self.send_attempt(digest, 0);
+        if self.config.real_banks.is_none() || bank.is_none() || only_node.is_some() {
+            self.send_attempt(digest, 0);
+        } else if let Err((property, detail)) = self.submit_to_client(digest) {
+            self.queue.push(self.now, Step::Fail(property, detail));
+        }
         digest
     }
 
     /// A bank is in the region of its home node, which is also its first entry node.
-    fn get_home_node(&self, bank: Option<BankId>) -> NodeId {
+    pub(super) fn get_home_node(&self, bank: Option<BankId>) -> NodeId {
         NodeId((bank.map_or(0, |bank| bank.0 as usize) % self.committee.node_count()) as u8)
     }
 
-    fn get_bank_delay(&self, request: &SignedRequest, node: NodeId) -> Duration {
-        let (topology, home) = (
-            &self.config.topology,
-            self.get_home_node(request.submitter().as_bank()),
-        );
+    fn get_request_delay(&self, request: &SignedRequest, node: NodeId) -> Duration {
+        self.get_bank_delay(request.submitter().as_bank(), node)
+    }
+
+    pub(super) fn get_bank_delay(&self, bank: Option<BankId>, node: NodeId) -> Duration {
+        let topology = &self.config.topology;
+        let home = self.get_home_node(bank);
         topology.get_delay(topology.node_regions[home.index()], node) + topology.bank_rtt / 2
     }
 
@@ -154,19 +161,11 @@ impl Simulation {
             attempt_count: attempt_count + 1,
         };
         self.queue.push(self.now + timeout, resend);
-        let arrival = self.now + self.get_bank_delay(&request, self.hosts[host].node);
+        let arrival = self.now + self.get_request_delay(&request, self.hosts[host].node);
         if self.hosts[host].process.is_none() && self.now >= self.hosts[host].appears_alive_until {
             return self.send_refusal(host, &request);
         }
-        let twins = (0..self.hosts.len()).filter(|other| self.hosts[*other].node.index() == host);
-        let running: Vec<_> = twins
-            .filter(|other| self.hosts[*other].process.is_some())
-            .collect();
-        let host = if running.len() > 1 {
-            self.random.choose_value(&running)
-        } else {
-            host
-        };
+        let host = self.choose_host(self.hosts[host].node);
         let task = Task::Submit {
             request,
             is_resend: attempt_count > 0,
@@ -181,13 +180,26 @@ impl Simulation {
         );
     }
 
+    /// Returns the host that a bank reaches at the address of `node`, which may be a twin.
+    pub(super) fn choose_host(&mut self, node: NodeId) -> usize {
+        let twins = (0..self.hosts.len()).filter(|other| self.hosts[*other].node == node);
+        let running: Vec<_> = twins
+            .filter(|other| self.hosts[*other].process.is_some())
+            .collect();
+        if running.len() > 1 {
+            self.random.choose_value(&running)
+        } else {
+            node.index()
+        }
+    }
+
     /// A refusal makes the bank fail over at once, until f+1 nodes have refused.
     fn send_refusal(&mut self, host: usize, request: &SignedRequest) {
         let pending = self.pending_requests.get(&request.digest());
         let pending = pending.filter(|pending| pending.fails_over);
         let attempt_count = pending.map_or(usize::MAX, |pending| pending.attempt_count);
         if attempt_count <= self.committee.max_faulty() {
-            let time = self.now + self.get_bank_delay(request, self.hosts[host].node);
+            let time = self.now + self.get_request_delay(request, self.hosts[host].node);
             self.queue.push(
                 time,
                 Step::Resend {
@@ -230,7 +242,7 @@ impl Simulation {
                 .remove(&request.digest())
                 && let Some(proof) = executed.build_proof(index)
             {
-                let time = self.now + self.get_bank_delay(request, self.hosts[host].node);
+                let time = self.now + self.get_request_delay(request, self.hosts[host].node);
                 let receipt = Receipt {
                     certificate: certificate.clone(),
                     proof,
@@ -250,8 +262,13 @@ impl Simulation {
             self.record.invalid_receipt_count += 1;
             return Ok(());
         }
+        self.complete_request(receipt)
+    }
+
+    /// Ends the request of a receipt that its bank has verified.
+    pub(super) fn complete_request(&mut self, receipt: &Receipt) -> CheckResult {
         let view = self.history.check_receipt(receipt)?;
-        let Some(pending) = self.pending_requests.remove(&digest) else {
+        let Some(pending) = self.pending_requests.remove(&receipt.request_digest()) else {
             return Ok(());
         };
         let (height, lane, bank) = (

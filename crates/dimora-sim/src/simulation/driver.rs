@@ -11,6 +11,7 @@ use dimora_types::{
 };
 
 use super::host::{Host, Process, Task};
+use super::real_banks::ServiceTask;
 use super::{Simulation, Step};
 use crate::violation::{CheckResult, Property, require};
 
@@ -92,6 +93,7 @@ impl Simulation {
                 self.execute_blocks(host)?;
             }
             Task::Submit { request, is_resend } => self.admit_request(host, request, is_resend),
+            Task::Service(task) => self.run_service_task(host, task),
         }
         self.schedule_poll(host, now + self.config.poll_delay);
         Ok(())
@@ -162,6 +164,9 @@ impl Simulation {
                     },
                 );
             }
+            Effect::VerifyBatch(batch) if self.config.real_banks.is_some() => {
+                self.queue_batch(host, batch);
+            }
             Effect::VerifyBatch(batch) => self.verify_batch(host, batch),
             Effect::Execute(block) => {
                 let finish_time = self.draw_finish_time(host);
@@ -169,6 +174,11 @@ impl Simulation {
                 let process = self.get_process(host);
                 process.executor_busy_until = process.executor_busy_until.max(finish_time) + cost;
                 let time = process.executor_busy_until;
+                if process.service.is_some() {
+                    let start = time - cost;
+                    let task = ServiceTask::StartExecution(start - finish_time);
+                    self.schedule_task(host, start, Task::Service(task));
+                }
                 self.schedule_task(host, time, Task::Execute(block));
             }
             Effect::Certified(certificate) => {
@@ -176,6 +186,7 @@ impl Simulation {
                     self.history.check_header(node, &certificate.header)?;
                 }
                 self.send_receipts(host, &certificate);
+                self.report_certificate(host, &certificate);
             }
             Effect::ServeBlocks {
                 peer,
@@ -221,7 +232,7 @@ impl Simulation {
         self.now + latency + self.hosts[host].conditions.cpu_delay
     }
 
-    fn verify_batch(&mut self, host: usize, batch: Arc<SignedBatch>) {
+    pub(super) fn verify_batch(&mut self, host: usize, batch: Arc<SignedBatch>) {
         let is_valid = batch
             .requests()
             .iter()
@@ -280,6 +291,8 @@ impl Simulation {
             Err(error) => return self.handle_storage_error(host, &error),
         };
         let header = executed.header;
+        self.report_execution(host, &executed);
+        let process = self.get_process(host);
         if block
             .requests()
             .any(|request| process.waiting_requests.contains(&request.digest()))

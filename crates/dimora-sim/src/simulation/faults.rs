@@ -163,6 +163,7 @@ impl Simulation {
         self.latest_clock = self.get_latest_clock();
         let were_silent = self.list_silent_nodes();
         self.network.clear_conditions();
+        self.banks.are_offline = false;
         self.hosts
             .iter_mut()
             .for_each(|host| host.conditions = HostConditions::default());
@@ -226,6 +227,7 @@ impl Simulation {
                     }
                 }
             }
+            Fault::BanksOffline => self.banks.are_offline = true,
             Fault::Twin { node, side } => {
                 let other_side = self.committee.nodes().filter(|peer| !side.contains(peer));
                 hosts[node.index()].conditions.twin_side = Some(other_side.collect());

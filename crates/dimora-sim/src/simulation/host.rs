@@ -11,6 +11,7 @@ use dimora_types::{
     SignedRequest, Timestamp, View,
 };
 
+use super::real_banks::{NodeService, ServiceTask};
 use crate::adversary::{Adversary, AdversaryHandle};
 use crate::checker::{SignedMessages, UnnoticedLoss};
 use crate::disk::{DiskImage, SimulatedDisk};
@@ -43,6 +44,7 @@ pub enum Task {
         request: Arc<SignedRequest>,
         is_resend: bool,
     },
+    Service(ServiceTask),
 }
 
 /// The sum of the faults that are active on a host.
@@ -108,6 +110,8 @@ pub struct Process {
     /// Executed blocks that hold a request of `waiting_requests` and lack a certificate.
     pub uncertified_blocks: BTreeMap<Height, (Arc<Block>, ExecutedBlock)>,
     pub waiting_requests: HashSet<Digest>,
+    /// Present with real banks.
+    pub service: Option<NodeService>,
 }
 
 impl Host {

@@ -159,6 +159,9 @@ impl Simulation {
             };
             host.appears_alive_until = self.now + timeout;
             self.schedule_connection_update();
+            if kind == CrashKind::Kill {
+                self.reset_connections(index);
+            }
         }
     }
 
@@ -285,7 +288,9 @@ impl Simulation {
             unexecuted_blocks: Default::default(),
             uncertified_blocks: BTreeMap::new(),
             waiting_requests: HashSet::new(),
+            service: None,
         });
+        self.start_service(index);
         if self.config.is_founding_automatic && self.history.height() == 0 {
             self.deliver_input(index, Input::FoundingAuthorized);
         }

@@ -16,6 +16,7 @@ mod lifecycle;
 mod maintenance;
 mod messaging;
 mod progress;
+mod real_banks;
 mod ticks;
 
 use std::collections::BTreeMap;
@@ -31,10 +32,11 @@ use dimora_types::{
 };
 
 use self::host::{Host, Task, convert_to_wall_time};
+use self::real_banks::{BankState, BankStep};
 use crate::adversary::{AdversaryHandle, Identity};
 use crate::banks::{Load, LoadId, PendingRequest, Workload};
 use crate::checker::{History, ViewEndings};
-use crate::config::SimulationConfig;
+use crate::config::{RealBanks, SimulationConfig};
 use crate::fault::FaultId;
 use crate::network::Network;
 use crate::queue::EventQueue;
@@ -65,6 +67,7 @@ enum Step {
         attempt_count: usize,
     },
     DeliverReceipt(Box<Receipt>),
+    Bank(BankStep),
     /// Reports what a call that does not advance time has found.
     Fail(Property, String),
 }
@@ -86,6 +89,7 @@ pub struct Simulation {
     pending_requests: BTreeMap<Digest, PendingRequest>,
     /// The entry node of each bank that has moved away from its initial one.
     entry_nodes: BTreeMap<Option<BankId>, NodeId>,
+    banks: BankState,
     /// The highest block for which a bank holds a receipt.
     saved_height: u64,
     /// The highest reading that the wall clock of a correct node had before a clock step.
@@ -129,6 +133,7 @@ impl Simulation {
             workload: Workload::new(&cluster, random.fork_stream()),
             pending_requests: BTreeMap::new(),
             entry_nodes: BTreeMap::new(),
+            banks: BankState::default(),
             saved_height: 0,
             latest_clock: Timestamp::default(),
             committed_height: 0,
@@ -207,6 +212,7 @@ impl Simulation {
                 attempt_count,
             } => self.send_attempt(request, attempt_count),
             Step::DeliverReceipt(receipt) => self.accept_receipt(&receipt)?,
+            Step::Bank(step) => self.run_bank_step(step)?,
         }
         Ok(())
     }
@@ -217,6 +223,11 @@ impl Simulation {
             at: self.now,
             detail,
         })
+    }
+
+    /// Panics if the banks are imitated.
+    fn get_real_banks(&self) -> &RealBanks {
+        (self.config.real_banks.as_ref()).expect("`real_banks` is set")
     }
 
     fn print_trace(&self, text: fmt::Arguments<'_>) {

@@ -8,5 +8,6 @@ mod interrupted_recovery;
 mod long_waits;
 mod missed_replacement;
 mod overload;
+mod real_clients;
 mod scenario_limits;
 mod slow_clusters;

@@ -8,4 +8,5 @@ mod held_lanes;
 mod hostile_requests;
 mod lane_isolation;
 pub mod overload;
+pub mod real_clients;
 pub mod repair_traffic;

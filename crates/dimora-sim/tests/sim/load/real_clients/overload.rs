@@ -1,0 +1,92 @@
+//! More load than the nodes can carry, from banks of very different sizes.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use dimora_sim::{RealBanks, Simulation, Violation};
+
+use super::fixture::*;
+use crate::support::*;
+
+/// Offers `transfers_per_s` for 6 s from banks that do not retry, and then a third of the capacity for
+/// 3 s. Returns the period of the overload too.
+pub fn run_overload(
+    bottleneck: Bottleneck,
+    transfers_per_s: u32,
+    transfers_per_request: u64,
+) -> Result<(Simulation, Range<Duration>), Violation> {
+    let mut config = build_config(1, bottleneck);
+    config.real_banks = config.real_banks.map(|banks| RealBanks {
+        retry_delay: None,
+        ..banks
+    });
+    let mut simulation = start_banks(config)?;
+    let start = simulation.now();
+    let phases = [(transfers_per_s, 6), (CAPACITY_PER_S / 3, 3)];
+    for (rate, duration_s) in phases {
+        let loads = start_zipf_load(&mut simulation, rate, transfers_per_request);
+        simulation.run_for(from_s(duration_s))?;
+        loads.into_iter().for_each(|id| simulation.stop_load(id));
+    }
+    simulation.check_progress(from_s(11))?;
+    assert_eq!(list_rules(&simulation), []);
+    Ok((simulation, start..start + from_s(6)))
+}
+
+/// The first second, in which the pipeline fills, does not count.
+pub fn check_throughput(simulation: &Simulation, period: Range<Duration>) {
+    let period = period.start + from_s(1)..period.end;
+    let duration = period.end - period.start;
+    let receipts_per_s = count_receipts(simulation, period) as f64 / duration.as_secs_f64();
+    assert!(
+        receipts_per_s >= 0.9 * f64::from(CAPACITY_PER_S),
+        "only {receipts_per_s:.0} requests/s settle"
+    );
+}
+
+pub fn check_small_banks(simulation: &Simulation, max_wait: Duration) {
+    let wait = find_longest_small_wait(simulation);
+    assert!(wait < max_wait, "a small bank waits {wait:?}");
+}
+
+#[test]
+fn half_more_than_the_capacity_spares_small_banks_and_orders_few_duplicates() -> TestResult {
+    let (simulation, period) = run_overload(Bottleneck::Execution, CAPACITY_PER_S * 3 / 2, 1)?;
+    assert!(simulation.record().refusal_count > 0);
+    check_throughput(&simulation, period);
+    check_small_banks(&simulation, from_s(1));
+    check_duplicates(&simulation);
+    Ok(())
+}
+
+#[test]
+fn three_times_the_capacity_of_the_executors_keeps_the_throughput() -> TestResult {
+    let (simulation, period) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 1)?;
+    check_throughput(&simulation, period);
+    check_duplicates(&simulation);
+    Ok(())
+}
+
+/// The control of the overload of the verifiers, among the known issues.
+#[test]
+fn verifiers_carry_their_capacity() -> TestResult {
+    let (simulation, period) = run_overload(Bottleneck::Signatures, CAPACITY_PER_S, 1)?;
+    check_throughput(&simulation, period);
+    Ok(())
+}
+
+#[test]
+fn backlog_of_a_spike_drains_at_the_capacity() -> TestResult {
+    let mut simulation = start_banks(build_config(1, Bottleneck::Execution))?;
+    let start = simulation.now();
+    let spike = start_zipf_load(&mut simulation, CAPACITY_PER_S * 5 / 3, 1);
+    start_zipf_load(&mut simulation, CAPACITY_PER_S / 3, 1);
+    simulation.run_for(from_s(4))?;
+    spike.into_iter().for_each(|id| simulation.stop_load(id));
+    let backlog_limit = CAPACITY_PER_S as usize / 2;
+    assert!(simulation.pending_request_count() > 4 * backlog_limit);
+    assert!(simulation.run_until(from_s(20), |it| it.pending_request_count() < backlog_limit)?);
+    check_throughput(&simulation, start..simulation.now());
+    assert_eq!(list_rules(&simulation), []);
+    Ok(())
+}
