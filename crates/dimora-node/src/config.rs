@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::config_file::ConfigError;
 
+/// Each further thread is woken for every block, and other stages limit the rate first.
+const MAX_DEFAULT_CLIENT_THREAD_COUNT: usize = 4;
+
 #[derive(Clone)]
 pub struct NodeConfig {
     pub cluster: Arc<ClusterFile>,
@@ -33,13 +36,15 @@ pub struct NodeConfig {
     pub bank_limits: BankLimits,
     /// The limit on the blocks that are read from disk for all lagging peers together.
     pub catch_up_bytes_per_s: u64,
+    /// The threads that serve the banks' connections, each with one shard of the banks.
+    pub client_thread_count: NonZeroUsize,
     /// Only one of the threads runs unless there is a backlog.
     pub verifier_thread_count: NonZeroUsize,
     /// The least time between two rounds of signature checks that are not full. Larger rounds
     /// cost less per signature.
     pub verify_interval: Duration,
-    /// The least time between two wake-ups of the thread that serves the peers. The one that serves the
-    /// banks is on a transfer's path twice instead of six times, and waits twice as long.
+    /// The least time between two wake-ups of the thread that serves the peers. Those that serve the
+    /// banks are on a transfer's path twice instead of six times, and wait twice as long.
     pub wake_interval: Duration,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,
@@ -64,6 +69,7 @@ impl NodeConfig {
         };
         let claimed = cluster.with_newer_nodes(cluster.claimed_directory().nodes());
         let node_count = cluster.committee().node_count();
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         Ok(Self {
             listen_address: claimed.nodes()[node.index()].address.clone(),
             peer_addresses: BTreeMap::new(),
@@ -76,6 +82,7 @@ impl NodeConfig {
             log_format: LogFormat::default(),
             bank_limits: BankLimits::default(),
             catch_up_bytes_per_s: 64 << 20,
+            client_thread_count: derive_client_thread_count(core_count),
             verifier_thread_count: const { NonZeroUsize::new(2).unwrap() },
             verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
@@ -86,6 +93,13 @@ impl NodeConfig {
             scrub_bytes_per_s: 32 << 20,
         })
     }
+}
+
+/// Banks can keep these threads busy with requests that are refused, so they get at most a quarter of
+/// the cores.
+fn derive_client_thread_count(core_count: usize) -> NonZeroUsize {
+    NonZeroUsize::new((core_count / 4).min(MAX_DEFAULT_CLIENT_THREAD_COUNT))
+        .unwrap_or(NonZeroUsize::MIN)
 }
 
 /// Gives each node another checkpoint period. All execute the same blocks, so they would otherwise
@@ -109,4 +123,16 @@ pub enum LogFormat {
     Text,
     /// One JSON object per line.
     Json,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thread_counts_follow_the_cores() {
+        let core_counts = [1, 2, 4, 8, 16, 128];
+        let client_counts = core_counts.map(|count| derive_client_thread_count(count).get());
+        assert_eq!(client_counts, [1, 1, 1, 2, 4, 4]);
+    }
 }

@@ -62,6 +62,7 @@ pub struct NodeFile {
     /// The default is `127.0.0.1`, at port 9640 plus the node's index.
     pub http_address: Option<SocketAddr>,
     pub log_format: Option<LogFormat>,
+    pub client_thread_count: Option<NonZeroUsize>,
     pub verifier_thread_count: Option<NonZeroUsize>,
     pub catch_up_mib_per_s: Option<NonZeroU32>,
     /// By node index: an address to dial before those of the cluster file and the ledger.
@@ -147,6 +148,9 @@ impl NodeFile {
                 return Err(ConfigError::PeerAddress { node, address });
             }
             config.peer_addresses.insert(node, address);
+        }
+        if let Some(thread_count) = self.client_thread_count {
+            config.client_thread_count = thread_count;
         }
         if let Some(thread_count) = self.verifier_thread_count {
             config.verifier_thread_count = thread_count;

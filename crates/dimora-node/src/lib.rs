@@ -3,7 +3,7 @@
 //! | thread | work |
 //! |---|---|
 //! | `accept` | TLS handshakes, block serving, the HTTP endpoints |
-//! | `banks` | client connections, receipts, outgoing bulk connections |
+//! | `banks`, several | client connections, receipts, outgoing bulk connections |
 //! | `verify` | batched checks of the banks' signatures |
 //! | `core` | the core, incoming peer connections, outgoing control connections |
 //! | `commit` | group commits, and the votes that wait for them |

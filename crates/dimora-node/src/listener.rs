@@ -32,7 +32,6 @@ pub struct Listener {
     pub peers: InboundLinks,
     pub peer_runtime: Handle,
     pub banks: Arc<BankService>,
-    pub bank_runtime: Handle,
 }
 
 impl Listener {
@@ -78,8 +77,7 @@ impl Listener {
         let error = match self.acceptor.accept(stream, client_turn).await {
             Err(error) => error,
             Ok(incoming) if incoming.channel == Channel::Client => {
-                let serve = self.banks.clone().serve_connection(incoming, address.ip());
-                self.bank_runtime.spawn(hold_permit(serve, permit));
+                self.banks.spawn_session(incoming, address.ip(), permit);
                 return true;
             }
             Ok(incoming) => match self.peers.find_link(&incoming) {

@@ -148,7 +148,6 @@ impl Node {
         });
 
         let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
-        let bank_runtime = threads.spawn_runtime("banks", 2 * config.wake_interval, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));
         let executor = spawn_executor(&mut threads, &context, store.executor, ledger_marker)?;
         let queue = Arc::new(VerificationQueue::new(
@@ -156,7 +155,7 @@ impl Node {
             config.verify_interval,
             context.metrics.queue_delays.admission_ms.clone(),
         ));
-        let shards = Shards::new(&context, &config, queue.clone());
+        let shards = Shards::spawn(&mut threads, &context, &config, queue.clone())?;
         let verifier = Verifier::spawn(&mut threads, &context, &config, queue, &shards)?;
         let banks = BankService::new(
             &context,
@@ -183,8 +182,8 @@ impl Node {
                 store.reader.clone(),
                 outbound.clone(),
             ),
-            receipts: ReceiptDispatcher::spawn(&bank_runtime, &shards, &context.metrics.limits),
-            shards,
+            receipts: ReceiptDispatcher::spawn(&shards, &context.metrics.limits),
+            shards: shards.clone(),
         };
         let peer_runtime =
             threads.spawn_runtime("core", config.wake_interval, driver.run(inbox))?;
@@ -199,7 +198,7 @@ impl Node {
 
         let signer = Arc::new(config.key.clone());
         let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
-        outbound.spawn_senders(&dialer, &peer_runtime, &bank_runtime);
+        outbound.spawn_senders(&dialer, &peer_runtime, &shards.runtimes);
         let updates = UpdateService::new(&context, &config, store.reader.clone(), dialer.clone());
         threads.spawn_runtime("updates", Duration::ZERO, updates.run())?;
         let listener = Listener {
@@ -209,7 +208,6 @@ impl Node {
             peers: inbound,
             peer_runtime,
             banks,
-            bank_runtime,
         };
         accept_runtime.spawn(listener.run(socket.listen(&accept_runtime)?));
         monitor::spawn_reporters(&accept_runtime, &context, store.reader.clone(), outbound);

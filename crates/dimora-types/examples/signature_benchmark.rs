@@ -41,7 +41,7 @@ fn main() {
                 .all(|(key, message, signature)| key.verify(message, signature))
         );
     });
-    for batch_size in [4, 16, 64, 256, 1024] {
+    for batch_size in [4, 16, 64, 256, 512, 1024, 2048, 4096] {
         report_cost(&format!("verify in batches of {batch_size}"), || {
             for batch in signed.chunks(batch_size) {
                 let mut verifier = BatchVerifier::default();

@@ -8,6 +8,7 @@ mod key_change;
 mod ledger_queries;
 mod member;
 mod outbox;
+mod placement;
 mod queries;
 pub mod quota;
 mod receipts;
@@ -24,8 +25,9 @@ use std::time::Instant;
 use dimora_service::{ConnectionId, TrafficLimits};
 use dimora_storage::Reader;
 use dimora_transport::Incoming;
-use dimora_types::PublicKey;
+use dimora_types::{PublicKey, Submitter};
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 pub use receipts::ReceiptDispatcher;
@@ -71,8 +73,10 @@ impl BankService {
     ) -> Arc<Self> {
         let limits = &context.metrics.limits;
         let member_connection_count = config.bank_limits.connection_count.get() as usize;
+        // Unregistered keys cost nothing to make, so they get only the first thread.
         let anonymous_member = Member::new(
             limits.create("anonymous_connections", MAX_ANONYMOUS_CONNECTION_COUNT),
+            1,
             TrafficLimits::for_anonymous_keys(&shards.limits, Instant::now()),
         );
         let connection_count = SocketBudget::read(context.cluster.nodes().len()).client_count;
@@ -96,16 +100,40 @@ impl BankService {
         })
     }
 
-    pub async fn serve_connection(self: Arc<Self>, incoming: Incoming, address: IpAddr) {
-        let key = incoming.key;
-        let owner = self.context.directory.read().identify(&key);
-        let (holder, close_signal) = (owner.map(|_| key), CancellationToken::new());
-        let member = self.get_member(&key);
+    /// `permit` is held for as long as the connection is open.
+    pub fn spawn_session(
+        self: &Arc<Self>,
+        incoming: Incoming,
+        address: IpAddr,
+        permit: OwnedSemaphorePermit,
+    ) {
+        let owner = self.context.directory.read().identify(&incoming.key);
+        let member = self.get_member(&incoming.key);
+        let shard_index = owner.map_or(0, |owner| self.shards.find_shard(owner));
+        let assignment = member.placement.assign_thread(shard_index);
+        let service = self.clone();
+        self.shards.runtimes[assignment.thread_index].spawn(async move {
+            let _guards = (assignment, permit);
+            service
+                .serve_connection(incoming, address, owner, member)
+                .await;
+        });
+    }
+
+    async fn serve_connection(
+        &self,
+        incoming: Incoming,
+        address: IpAddr,
+        owner: Option<Submitter>,
+        member: Arc<Member>,
+    ) {
+        let holder = owner.map(|_| incoming.key);
+        let close_signal = CancellationToken::new();
         let slot = (member.connections).insert_from(owner.is_none().then_some(address));
         let _lease = self.connections.acquire(holder, 1, &close_signal);
         let buffers = BufferAccount::new(self.buffers.clone(), holder, close_signal.clone());
         let session =
-            close_signal.run_until_cancelled(session::run(&self, member, incoming, buffers));
+            close_signal.run_until_cancelled(session::run(self, member, incoming, buffers));
         if let Some(Some(Err(error))) = slot.run_until_evicted(session).await
             && error.is_notable()
         {
@@ -125,7 +153,11 @@ impl BankService {
         }
         let create = || {
             let traffic = TrafficLimits::for_member(&self.shards.limits, Instant::now());
-            Arc::new(Member::new(self.member_connection_limit.clone(), traffic))
+            Arc::new(Member::new(
+                self.member_connection_limit.clone(),
+                self.shards.runtimes.len(),
+                traffic,
+            ))
         };
         self.members
             .lock()

@@ -25,9 +25,9 @@ pub struct ReceiptDispatcher {
 
 impl ReceiptDispatcher {
     /// Starts the tasks of `shards`.
-    pub fn spawn(runtime: &Handle, shards: &Arc<Shards>, limits: &Limits) -> Self {
-        runtime.spawn(shards.clone().run_share_controller());
-        let spawn_shard = |index| {
+    pub fn spawn(shards: &Arc<Shards>, limits: &Limits) -> Self {
+        shards.runtimes[0].spawn(shards.clone().run_share_controller());
+        let spawn_shard = |(index, runtime): (usize, &Handle)| {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_BLOCK_COUNT);
             runtime.spawn(shards.clone().run_shard(index, receiver));
             sender
@@ -35,7 +35,12 @@ impl ReceiptDispatcher {
         Self {
             shards: shards.clone(),
             matcher: BlockMatcher::new(&shards.limits),
-            block_queues: (0..shards.count_shards()).map(spawn_shard).collect(),
+            block_queues: shards
+                .runtimes
+                .iter()
+                .enumerate()
+                .map(spawn_shard)
+                .collect(),
             queued_blocks: limits.create("certified_blocks", MAX_QUEUED_BLOCK_COUNT),
         }
     }

@@ -4,6 +4,8 @@
 //! the lock is released, on the thread that has passed the input.
 
 use std::collections::HashMap;
+use std::future::pending;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -13,6 +15,7 @@ use dimora_service::{
 };
 use dimora_types::{Directory, NodeMessage, Refusal, SignedRequest, Submitter};
 use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
@@ -20,13 +23,18 @@ use super::key_change::check_key_change;
 use super::outbox::Outbox;
 use crate::config::NodeConfig;
 use crate::context::Context;
+use crate::error::NodeError;
+use crate::lifecycle::Threads;
 use crate::pipeline::VerificationQueue;
 
 pub struct Shards {
     context: Arc<Context>,
     verification_queue: Arc<VerificationQueue>,
     pub(super) limits: ServiceLimits,
+    shard_count: NonZeroUsize,
     shards: Vec<Mutex<ServiceShard>>,
+    /// The thread that passes blocks and the time to each shard.
+    pub runtimes: Vec<Handle>,
     outboxes: RwLock<HashMap<ConnectionId, Outbox>>,
 }
 
@@ -37,11 +45,13 @@ pub(super) struct Registration<'a> {
 }
 
 impl Shards {
-    pub fn new(
+    /// Starts one thread per shard.
+    pub fn spawn(
+        threads: &mut Threads,
         context: &Arc<Context>,
         config: &NodeConfig,
         verification_queue: Arc<VerificationQueue>,
-    ) -> Arc<Self> {
+    ) -> Result<Arc<Self>, NodeError> {
         let metrics = &context.metrics;
         let limits = ServiceLimits::new(
             config.bank_limits,
@@ -49,22 +59,26 @@ impl Shards {
             metrics.queue_delays.clone(),
             |name, capacity| metrics.limits.create(name, capacity),
         );
-        Arc::new(Self {
+        let shard_count = config.client_thread_count;
+        let runtimes = (0..shard_count.get())
+            .map(|_| threads.spawn_runtime("banks", 2 * config.wake_interval, pending()))
+            .collect::<Result<_, _>>()?;
+        let shards = ShardId::list_all(shard_count)
+            .map(|id| ServiceShard::new(id, &limits, Instant::now()).into())
+            .collect();
+        Ok(Arc::new(Self {
             context: context.clone(),
             verification_queue,
-            shards: vec![ServiceShard::new(ShardId::SINGLE, &limits, Instant::now()).into()],
             limits,
+            shard_count,
+            shards,
+            runtimes,
             outboxes: RwLock::default(),
-        })
+        }))
     }
 
-    pub(super) fn count_shards(&self) -> usize {
-        self.shards.len()
-    }
-
-    fn find_shard(&self, submitter: Submitter) -> usize {
-        let bank = submitter.as_bank();
-        bank.map_or(0, |bank| bank.0 as usize % self.shards.len())
+    pub(super) fn find_shard(&self, submitter: Submitter) -> usize {
+        ShardId::find_owner(submitter, self.shard_count).index()
     }
 
     pub(super) fn register_connection(

@@ -67,11 +67,16 @@ impl OutboundLinks {
         Self(links)
     }
 
-    /// Bulk connections get a runtime of their own, since each batch is encrypted once per peer.
-    pub fn spawn_senders(&self, dialer: &Dialer, control_runtime: &Handle, bulk_runtime: &Handle) {
+    /// Bulk connections are spread over runtimes of their own, since each batch is encrypted once per peer.
+    pub fn spawn_senders(
+        &self,
+        dialer: &Dialer,
+        control_runtime: &Handle,
+        bulk_runtimes: &[Handle],
+    ) {
         for link in &self.0 {
             let runtime = if link.channel == Channel::Bulk {
-                bulk_runtime
+                &bulk_runtimes[link.peer.index() % bulk_runtimes.len()]
             } else {
                 control_runtime
             };

@@ -68,6 +68,12 @@ fn errors_name_their_cause() {
             "unknown field `writes`",
         ),
         (
+            append("client_thread_count = 0"),
+            get_node_key(0),
+            0o600,
+            "nonzero",
+        ),
+        (
             append("verifier_thread_count = 0"),
             get_node_key(0),
             0o600,

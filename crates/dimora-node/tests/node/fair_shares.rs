@@ -362,10 +362,13 @@ async fn flood_of_unregistered_keys_evicts_no_observer_at_another_address() {
     observer.query(NodeQuery::Status).await.unwrap();
 }
 
-/// Each pong takes the sessions' thread for longer than a session may wait for its turn.
+/// Each pong takes its thread for longer than a session may wait for its turn. Every thread gets two
+/// of the connections that ask for pongs.
 #[tokio::test]
 async fn backlog_in_a_socket_is_refused_while_the_sessions_lack_processor_time() {
-    let cluster = Cluster::start_with(|_, _, hooks| {
+    const THREAD_COUNT: usize = 3;
+    let cluster = Cluster::start_with(|_, config, hooks| {
+        config.client_thread_count = THREAD_COUNT.try_into().unwrap();
         hooks.response_filter = Arc::new(|response| {
             if matches!(response, NodeMessage::Pong { .. }) {
                 std::thread::sleep(std::time::Duration::from_millis(300));
@@ -376,7 +379,7 @@ async fn backlog_in_a_socket_is_refused_while_the_sessions_lack_processor_time()
     .await;
     let mut bank = cluster.connect(0, get_bank_key(1)).await;
     let mut pings = tokio::task::JoinSet::new();
-    for _ in 0..2 {
+    for _ in 0..2 * THREAD_COUNT {
         let mut client = cluster.connect(0, get_bank_key(2)).await;
         pings.spawn(async move {
             let ping = ClientMessage::Ping;

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -103,6 +104,8 @@ impl Cluster {
         let path = self.directory.path().join(format!("node-{index}"));
         let key = get_node_key(index);
         let mut config = NodeConfig::new(Arc::new(self.spec.file.clone()), key, path).unwrap();
+        // The default depends on the machine, and the tests must cover one shard and several.
+        config.client_thread_count = NonZeroUsize::new([3, 1][usize::from(index % 2)]).unwrap();
         config.http_address = Some("127.0.0.1:0".parse().unwrap());
         config
     }

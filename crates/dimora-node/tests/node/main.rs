@@ -1,6 +1,7 @@
 //! Clusters of four nodes in this process, with real sockets, TLS and files.
 
 mod bank_service;
+mod client_threads;
 mod config_file;
 mod core_reports;
 mod failures;
