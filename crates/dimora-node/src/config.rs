@@ -17,6 +17,9 @@ use crate::config_file::ConfigError;
 /// Each further thread is woken for every block, and other stages limit the rate first.
 const MAX_DEFAULT_CLIENT_THREAD_COUNT: usize = 4;
 
+/// These check over a million signatures per second, which is more than a node can execute.
+const MAX_DEFAULT_VERIFIER_THREAD_COUNT: usize = 16;
+
 #[derive(Clone)]
 pub struct NodeConfig {
     pub cluster: Arc<ClusterFile>,
@@ -83,7 +86,7 @@ impl NodeConfig {
             bank_limits: BankLimits::default(),
             catch_up_bytes_per_s: 64 << 20,
             client_thread_count: derive_client_thread_count(core_count),
-            verifier_thread_count: const { NonZeroUsize::new(2).unwrap() },
+            verifier_thread_count: derive_verifier_thread_count(core_count),
             verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
             consensus: dimora_consensus::Config::default(),
@@ -100,6 +103,15 @@ impl NodeConfig {
 fn derive_client_thread_count(core_count: usize) -> NonZeroUsize {
     NonZeroUsize::new((core_count / 4).min(MAX_DEFAULT_CLIENT_THREAD_COUNT))
         .unwrap_or(NonZeroUsize::MIN)
+}
+
+/// Leaves two cores to the core and the executor during a backlog. The second thread of a small machine
+/// keeps one long round from delaying the others.
+fn derive_verifier_thread_count(core_count: usize) -> NonZeroUsize {
+    let thread_count = core_count
+        .saturating_sub(2)
+        .clamp(2, MAX_DEFAULT_VERIFIER_THREAD_COUNT);
+    NonZeroUsize::new(thread_count).expect("the count is at least 2")
 }
 
 /// Gives each node another checkpoint period. All execute the same blocks, so they would otherwise
@@ -134,5 +146,7 @@ mod tests {
         let core_counts = [1, 2, 4, 8, 16, 128];
         let client_counts = core_counts.map(|count| derive_client_thread_count(count).get());
         assert_eq!(client_counts, [1, 1, 1, 2, 4, 4]);
+        let verifier_counts = core_counts.map(|count| derive_verifier_thread_count(count).get());
+        assert_eq!(verifier_counts, [2, 2, 2, 6, 14, 16]);
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `accept` | TLS handshakes, block serving, the HTTP endpoints |
 //! | `banks`, several | client connections, receipts, outgoing bulk connections |
-//! | `verify` | batched checks of the banks' signatures |
+//! | `verify`, several | batched checks of the banks' signatures |
 //! | `core` | the core, incoming peer connections, outgoing control connections |
 //! | `commit` | group commits, and the votes that wait for them |
 //! | `execute` | the ledger and its indexes |

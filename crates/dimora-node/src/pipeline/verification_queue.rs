@@ -1,192 +1,175 @@
-//! The jobs that wait for a signature check, and their division into rounds.
+//! Hands rounds of signature checks to a pool of threads.
 //!
-//! Every lane and the node's own admissions have a queue each, and a round takes an equal share
-//! from all of them, so a flood on one lane delays the others by at most one round (L3). The core
-//! bounds each lane's queue by its byte budget, and the pending table bounds the admissions.
+//! The idle threads form a stack, and only its top watches the deadline of the next round. So a light
+//! load stays on one thread, whose caches are warm, however many there are.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_service::{Limit, Submission};
 use dimora_types::SignedBatch;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-/// The signatures that one queue contributes to a round, rounded up to whole batches. The cost per
-/// signature stops falling at about this size, so a round this large does not wait for more.
-const SHARE_SIGNATURE_COUNT: usize = 256;
-
-#[derive(Default)]
-pub struct Round {
-    pub batches: Vec<Arc<SignedBatch>>,
-    pub submissions: Vec<Submission>,
-}
+use super::verification_jobs::{Jobs, Round};
 
 pub struct VerificationQueue {
-    jobs: Mutex<Jobs>,
-    has_work: Condvar,
-    round_interval: Duration,
+    state: Mutex<State>,
     admission_delay_ms: Limit,
 }
 
-struct Jobs {
-    lanes: Vec<VecDeque<Arc<SignedBatch>>>,
-    submissions: VecDeque<(Submission, Instant)>,
-    signature_count: usize,
-    next_round_at: Instant,
-    /// The threads that are verifying a round or waiting for `next_round_at`.
-    active_thread_count: usize,
+struct State {
+    jobs: Jobs,
+    /// What each idle thread waits on.
+    idle_threads: Vec<Arc<Condvar>>,
     is_closed: bool,
 }
 
 impl VerificationQueue {
     pub fn new(lane_count: usize, round_interval: Duration, admission_delay_ms: Limit) -> Self {
-        let jobs = Jobs {
-            lanes: vec![VecDeque::new(); lane_count],
-            submissions: VecDeque::new(),
-            signature_count: 0,
-            next_round_at: Instant::now(),
-            active_thread_count: 0,
+        let state = State {
+            jobs: Jobs::new(lane_count, round_interval, Instant::now()),
+            idle_threads: Vec::new(),
             is_closed: false,
         };
         Self {
-            jobs: jobs.into(),
-            has_work: Condvar::new(),
-            round_interval,
+            state: state.into(),
             admission_delay_ms,
         }
     }
 
     pub fn push_batch(&self, batch: Arc<SignedBatch>) {
-        self.push_job(count_signatures(&batch), |jobs| {
-            let index = batch.lane().index() % jobs.lanes.len();
-            jobs.lanes[index].push_back(batch);
-        });
+        self.push_jobs(|jobs| jobs.push_batch(batch));
     }
 
     pub fn push_submission(&self, submission: Submission) {
-        self.push_job(1, |jobs| {
-            jobs.submissions.push_back((submission, Instant::now()))
-        });
+        self.push_jobs(|jobs| jobs.push_submission(submission, Instant::now()));
     }
 
-    fn push_job(&self, signature_count: usize, insert: impl FnOnce(&mut Jobs)) {
-        let mut jobs = self.jobs.lock();
-        insert(&mut jobs);
-        jobs.signature_count += signature_count;
-        if jobs.is_thread_needed() {
-            self.has_work.notify_one();
+    fn push_jobs(&self, push: impl FnOnce(&mut Jobs)) {
+        let mut state = self.state.lock();
+        let previous_deadline = state.jobs.get_deadline();
+        push(&mut state.jobs);
+        if state.jobs.get_deadline() != previous_deadline {
+            state.wake_top_thread();
         }
     }
 
     pub fn close(&self) {
-        self.jobs.lock().is_closed = true;
-        self.has_work.notify_all();
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        for signal in &state.idle_threads {
+            signal.notify_one();
+        }
     }
 
     /// Calls `verify` with one round after another, until the queue is closed.
     pub fn process_rounds(&self, mut verify: impl FnMut(Round)) {
-        let mut jobs = self.jobs.lock();
-        while !jobs.is_closed {
-            if !jobs.is_thread_needed() {
-                self.has_work.wait(&mut jobs);
+        let signal = Arc::new(Condvar::new());
+        let mut state = self.state.lock();
+        state.idle_threads.push(signal.clone());
+        while !state.is_closed {
+            let is_top = (state.idle_threads.last()).is_some_and(|top| Arc::ptr_eq(top, &signal));
+            let Some(deadline) = state.jobs.get_deadline().filter(|_| is_top) else {
+                signal.wait(&mut state);
+                continue;
+            };
+            let now = Instant::now();
+            if now < deadline {
+                signal.wait_until(&mut state, deadline);
                 continue;
             }
-            jobs.active_thread_count += 1;
-            if jobs.signature_count < SHARE_SIGNATURE_COUNT {
-                let deadline = jobs.next_round_at;
-                self.has_work.wait_until(&mut jobs, deadline);
-            }
-            let now = Instant::now();
-            let round = jobs.take_round();
-            jobs.next_round_at = now + self.round_interval;
-            let delay = jobs
-                .submissions
-                .front()
-                .map(|(_, queued_at)| now - *queued_at);
+            state.idle_threads.pop();
+            let round = state.jobs.start_round(now);
+            let delay = state.jobs.get_admission_delay(now);
             self.admission_delay_ms
-                .set_usage(delay.unwrap_or_default().as_millis() as usize);
-            if jobs.is_thread_needed() {
-                self.has_work.notify_one();
+                .set_usage(delay.as_millis() as usize);
+            if state.jobs.get_deadline().is_some() {
+                state.wake_top_thread();
             }
-            parking_lot::MutexGuard::unlocked(&mut jobs, || verify(round));
-            jobs.active_thread_count -= 1;
+            MutexGuard::unlocked(&mut state, || verify(round));
+            state.jobs.finish_round();
+            state.idle_threads.push(signal.clone());
         }
     }
 }
 
-impl Jobs {
-    /// A second thread joins only for a full round, because small rounds cost more per signature.
-    fn is_thread_needed(&self) -> bool {
-        let minimum_count = if self.active_thread_count == 0 {
-            1
-        } else {
-            SHARE_SIGNATURE_COUNT
-        };
-        self.signature_count >= minimum_count
-    }
-
-    fn take_round(&mut self) -> Round {
-        let mut round = Round::default();
-        for lane in &mut self.lanes {
-            let mut taken_count = 0;
-            while taken_count < SHARE_SIGNATURE_COUNT
-                && let Some(batch) = lane.pop_front()
-            {
-                taken_count += count_signatures(&batch);
-                round.batches.push(batch);
-            }
-            self.signature_count -= taken_count;
+impl State {
+    fn wake_top_thread(&self) {
+        if let Some(signal) = self.idle_threads.last() {
+            signal.notify_one();
         }
-        let taken_count = self.submissions.len().min(SHARE_SIGNATURE_COUNT);
-        round
-            .submissions
-            .extend(self.submissions.drain(..taken_count).map(|(job, _)| job));
-        self.signature_count -= taken_count;
-        round
     }
-}
-
-/// An empty batch counts as one signature, since it needs an answer too.
-fn count_signatures(batch: &SignedBatch) -> usize {
-    batch.requests().len().max(1)
 }
 
 #[cfg(test)]
 mod tests {
-    use dimora_ledger::testing::{TestCluster, derive_test_key};
-    use dimora_types::{
-        BankId, Batch, NodeId, Operation, Query, Signed, Submitter, Timestamp, Tip,
-    };
+    use std::collections::HashSet;
+    use std::sync::{Barrier, mpsc};
+    use std::thread;
 
+    use super::super::verification_jobs::tests::create_batch;
     use super::*;
 
-    #[test]
-    fn backlog_of_one_lane_takes_only_its_share_of_a_round() {
-        let cluster = TestCluster::new(4, 1);
-        let operation = Operation::Query {
-            nonce: [0; 16],
-            query: Query::Accounts,
-        };
-        let requests = vec![cluster.sign_request(Submitter::Bank(BankId(1)), &operation); 100];
-        let queue = VerificationQueue::new(4, Duration::ZERO, Limit::new(1));
-        for lane in [[NodeId(0); 10].as_slice(), &[NodeId(3)]].concat() {
-            let batch = Batch::new(lane, Tip::default(), Timestamp(1), requests.clone());
-            let key = derive_test_key(Submitter::Node(lane));
-            queue.push_batch(Arc::new(Signed::sign(
-                batch,
-                lane,
-                &key,
-                cluster.file.cluster_id(),
-            )));
+    const THREAD_COUNT: usize = 4;
+
+    /// It only ends a test that hangs.
+    const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+    /// Returns the queue, and the thread of each round after `verify` has returned for it.
+    fn start_pool(
+        verify: impl Fn() + Send + Sync + 'static,
+    ) -> (Arc<VerificationQueue>, mpsc::Receiver<thread::ThreadId>) {
+        let queue = Arc::new(VerificationQueue::new(4, Duration::ZERO, Limit::new(1)));
+        let (sender, rounds) = mpsc::channel();
+        let verify = Arc::new(verify);
+        for _ in 0..THREAD_COUNT {
+            let queue = queue.clone();
+            let sender = sender.clone();
+            let verify = verify.clone();
+            thread::spawn(move || {
+                queue.process_rounds(|_| {
+                    verify();
+                    sender.send(thread::current().id()).unwrap();
+                });
+            });
         }
-        let mut jobs = queue.jobs.lock();
-        let lanes: Vec<_> = jobs
-            .take_round()
-            .batches
-            .iter()
-            .map(|batch| batch.lane().0)
-            .collect();
-        assert_eq!((lanes, jobs.signature_count), (vec![0, 0, 0, 3], 700));
+        wait_until_idle(&queue);
+        (queue, rounds)
+    }
+
+    fn wait_until_idle(queue: &VerificationQueue) {
+        while queue.state.lock().idle_threads.len() < THREAD_COUNT {
+            thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn backlog_runs_on_all_threads_at_once_and_closing_ends_them() {
+        let barrier = Barrier::new(THREAD_COUNT);
+        let (queue, rounds) = start_pool(move || {
+            barrier.wait();
+        });
+        let batch = create_batch(0, 1024);
+        queue.push_jobs(|jobs| (0..THREAD_COUNT).for_each(|_| jobs.push_batch(batch.clone())));
+        for _ in 0..THREAD_COUNT {
+            rounds.recv_timeout(TEST_TIMEOUT).unwrap();
+        }
+        queue.close();
+        let end = rounds.recv_timeout(TEST_TIMEOUT);
+        assert_eq!(end, Err(mpsc::RecvTimeoutError::Disconnected));
+    }
+
+    #[test]
+    fn light_load_stays_on_one_thread() {
+        let (queue, rounds) = start_pool(|| {});
+        let batch = create_batch(0, 1);
+        let mut threads = HashSet::new();
+        for _ in 0..20 {
+            queue.push_batch(batch.clone());
+            threads.insert(rounds.recv_timeout(TEST_TIMEOUT).unwrap());
+            wait_until_idle(&queue);
+        }
+        queue.close();
+        assert_eq!(threads.len(), 1);
     }
 }

@@ -1,21 +1,27 @@
 //! The threads that check the banks' signatures.
 //!
-//! All jobs of a round share one batch verification. If it fails, each job is checked alone, and a
-//! bank that caused the failure is kept out of shared verifications for a while. A hostile lane can
-//! cause more, and its owner's links are charged for each invalid batch.
+//! All jobs of a round share one batch verification. If it fails, each batch and each group of
+//! submissions is checked alone, and then each submission of a failed group. A bank that caused the
+//! failure is kept out of shared verifications for a while. A hostile lane can cause more,
+//! and its owner's links are charged for each invalid batch.
 
 use std::sync::Arc;
 
 use dimora_consensus::Input;
-use dimora_types::{BatchVerifier, Digest, Refusal};
+use dimora_service::Submission;
+use dimora_types::{BatchVerifier, Digest, Refusal, SignedRequest};
 
 use super::CoreEvent;
-use super::verification_queue::{Round, VerificationQueue};
+use super::verification_jobs::Round;
+use super::verification_queue::VerificationQueue;
 use crate::banks::Shards;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::error::NodeError;
 use crate::lifecycle::Threads;
+
+/// A single check costs as much as four in a group, so a failed round must not check all submissions singly.
+const GROUP_SUBMISSION_COUNT: usize = 32;
 
 /// Dropping this handle ends the threads.
 pub struct Verifier(Arc<VerificationQueue>);
@@ -54,21 +60,16 @@ impl Drop for Verifier {
 
 fn verify_round(context: &Context, shards: &Shards, round: Round) {
     let cluster_id = context.cluster.cluster_id();
-    let (is_round_valid, signature_count) = verify_together(cluster_id, &round);
-    context
-        .metrics
-        .verification_round_signatures
-        .observe(signature_count as f64);
+    let batched = round.batches.iter().flat_map(|batch| batch.requests());
+    let requests = list_unsuspected(&round.submissions).chain(batched);
+    let signature_count = requests.clone().count();
+    (context.metrics.verification_round_signatures).observe(signature_count as f64);
+    let is_round_valid = verify_together(cluster_id, requests);
 
     let mut submissions = round.submissions;
-    submissions.retain(|submission| {
-        let is_valid = (is_round_valid && !submission.is_suspect)
-            || submission.request.verify_signature(cluster_id);
-        if !is_valid {
-            shards.refuse_request(&submission.request, &Refusal::InvalidSignature);
-        }
-        is_valid
-    });
+    for invalid in take_invalid_submissions(cluster_id, &mut submissions, is_round_valid) {
+        shards.refuse_request(&invalid.request, &Refusal::InvalidSignature);
+    }
     if !submissions.is_empty() {
         context.send_to_core(CoreEvent::Submissions(submissions));
     }
@@ -78,20 +79,92 @@ fn verify_round(context: &Context, shards: &Shards, round: Round) {
     }
 }
 
-/// Checks every signature of `round` except those of suspect banks, and returns their number too.
-fn verify_together(cluster_id: &Digest, round: &Round) -> (bool, usize) {
-    let submitted = round
-        .submissions
-        .iter()
-        .filter(|submission| !submission.is_suspect);
-    let requests = submitted
-        .map(|submission| &submission.request)
-        .chain(round.batches.iter().flat_map(|batch| batch.requests()));
-    let (mut verifier, mut signature_count) = (BatchVerifier::default(), 0);
+/// `is_round_valid` is the result of a check that has covered all but the suspect submissions.
+fn take_invalid_submissions(
+    cluster_id: &Digest,
+    submissions: &mut Vec<Submission>,
+    is_round_valid: bool,
+) -> Vec<Submission> {
+    let mut verdicts = Vec::with_capacity(submissions.len());
+    for group in submissions.chunks(GROUP_SUBMISSION_COUNT) {
+        let is_group_valid = is_round_valid || verify_together(cluster_id, list_unsuspected(group));
+        verdicts.extend(group.iter().map(|submission| {
+            (is_group_valid && !submission.is_suspect)
+                || submission.request.verify_signature(cluster_id)
+        }));
+    }
+    let mut verdicts = verdicts.into_iter();
+    submissions
+        .extract_if(.., |_| verdicts.next() != Some(true))
+        .collect()
+}
+
+fn list_unsuspected(
+    submissions: &[Submission],
+) -> impl Iterator<Item = &Arc<SignedRequest>> + Clone {
+    let unsuspected = submissions.iter().filter(|it| !it.is_suspect);
+    unsuspected.map(|submission| &submission.request)
+}
+
+fn verify_together<'a>(
+    cluster_id: &Digest,
+    requests: impl Iterator<Item = &'a Arc<SignedRequest>>,
+) -> bool {
+    let mut verifier = BatchVerifier::default();
     for request in requests {
         let message = request.signing_digest(cluster_id);
         verifier.add(&request.public_key(), &message, &request.signature());
-        signature_count += 1;
     }
-    (signature_count == 0 || verifier.verify(), signature_count)
+    verifier.verify()
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_ledger::testing::TestCluster;
+    use dimora_types::{BankId, Operation, Query, Submitter};
+
+    use super::*;
+
+    #[test]
+    fn exactly_the_invalid_submissions_are_taken_and_the_others_keep_their_order() {
+        let cluster = TestCluster::new(4, 1);
+        let other_cluster = TestCluster::new(4, 2);
+        let cluster_id = cluster.file.cluster_id();
+        let is_suspect = |index: u8| index.is_multiple_of(10);
+        // The second case has only suspects' invalid signatures, so that the round is valid.
+        for invalid_indexes in [&[0, 31, 32, 70, 99][..], &[10, 90]] {
+            let create_submission = |index| {
+                let signer = if invalid_indexes.contains(&index) {
+                    &other_cluster
+                } else {
+                    &cluster
+                };
+                let operation = Operation::Query {
+                    nonce: [index; 16],
+                    query: Query::Accounts,
+                };
+                Submission {
+                    request: signer.sign_request(Submitter::Bank(BankId(1)), &operation),
+                    is_resend: false,
+                    is_suspect: is_suspect(index),
+                }
+            };
+            let list_digests =
+                |items: &[Submission]| Vec::from_iter(items.iter().map(|it| it.request.digest()));
+            let mut submissions: Vec<_> = (0..100).map(create_submission).collect();
+            let is_round_valid = verify_together(cluster_id, list_unsuspected(&submissions));
+            assert_eq!(
+                is_round_valid,
+                invalid_indexes.iter().copied().all(is_suspect)
+            );
+            let mut expected_valid = list_digests(&submissions);
+            let expected_invalid: Vec<_> = (invalid_indexes.iter())
+                .map(|index| expected_valid[usize::from(*index)])
+                .collect();
+            expected_valid.retain(|digest| !expected_invalid.contains(digest));
+            let invalid = take_invalid_submissions(cluster_id, &mut submissions, is_round_valid);
+            assert_eq!(list_digests(&invalid), expected_invalid);
+            assert_eq!(list_digests(&submissions), expected_valid);
+        }
+    }
 }

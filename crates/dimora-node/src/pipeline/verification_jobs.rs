@@ -1,0 +1,192 @@
+//! The jobs that wait for a signature check, and their division into rounds.
+//!
+//! Every lane and the node's own admissions have a queue each, and a round takes equal shares
+//! from all of them, so a flood on one lane delays the others by at most one round (L3). The core
+//! bounds each lane's queue by its byte budget, and the pending table bounds the admissions.
+//!
+//! A signature costs less in a larger round. So one thread takes all jobs for as long as it keeps up,
+//! its rounds grow with the load, and further threads join only for a backlog.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_service::Submission;
+use dimora_types::SignedBatch;
+
+/// The signatures that one queue contributes to a round at a time, rounded up to whole batches.
+const SHARE_SIGNATURE_COUNT: usize = 256;
+
+/// The cost per signature falls little beyond this size, so a round this large starts at once.
+const FULL_ROUND_SIGNATURE_COUNT: usize = 1024;
+
+/// After a round has run for this long, a further thread starts for one share of signatures.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(8);
+
+#[derive(Default)]
+pub struct Round {
+    pub batches: Vec<Arc<SignedBatch>>,
+    pub submissions: Vec<Submission>,
+}
+
+pub struct Jobs {
+    lanes: Vec<VecDeque<Arc<SignedBatch>>>,
+    submissions: VecDeque<(Submission, Instant)>,
+    signature_count: usize,
+    /// The least time between the starts of two rounds that are not full.
+    round_interval: Duration,
+    last_round_at: Instant,
+    running_round_count: usize,
+}
+
+impl Jobs {
+    pub fn new(lane_count: usize, round_interval: Duration, now: Instant) -> Self {
+        Self {
+            lanes: vec![VecDeque::new(); lane_count],
+            submissions: VecDeque::new(),
+            signature_count: 0,
+            round_interval,
+            last_round_at: now,
+            running_round_count: 0,
+        }
+    }
+
+    pub fn push_batch(&mut self, batch: Arc<SignedBatch>) {
+        self.signature_count += count_signatures(&batch);
+        let index = batch.lane().index() % self.lanes.len();
+        self.lanes[index].push_back(batch);
+    }
+
+    pub fn push_submission(&mut self, submission: Submission, now: Instant) {
+        self.signature_count += 1;
+        self.submissions.push_back((submission, now));
+    }
+
+    /// Returns when an idle thread should start a round, unless the jobs can wait for a running one.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let delay = if self.signature_count >= FULL_ROUND_SIGNATURE_COUNT {
+            Duration::ZERO
+        } else if self.signature_count > 0 && self.running_round_count == 0 {
+            self.round_interval
+        } else if self.signature_count >= SHARE_SIGNATURE_COUNT {
+            MAX_BACKLOG_DELAY
+        } else {
+            return None;
+        };
+        Some(self.last_round_at + delay)
+    }
+
+    /// Returns how long the oldest submission has waited.
+    pub fn get_admission_delay(&self, now: Instant) -> Duration {
+        let oldest = self.submissions.front();
+        oldest.map_or(Duration::ZERO, |(_, queued_at)| now - *queued_at)
+    }
+
+    /// The caller calls [`Self::finish_round`] once it has verified the round.
+    pub fn start_round(&mut self, now: Instant) -> Round {
+        self.last_round_at = now;
+        self.running_round_count += 1;
+        let mut round = Round::default();
+        let remaining_count = (self.signature_count).saturating_sub(FULL_ROUND_SIGNATURE_COUNT);
+        while self.signature_count > remaining_count {
+            self.take_shares(&mut round);
+        }
+        round
+    }
+
+    pub fn finish_round(&mut self) {
+        self.running_round_count -= 1;
+    }
+
+    /// Moves one share of each queue to `round`.
+    fn take_shares(&mut self, round: &mut Round) {
+        for lane in &mut self.lanes {
+            let mut taken_count = 0;
+            while taken_count < SHARE_SIGNATURE_COUNT
+                && let Some(batch) = lane.pop_front()
+            {
+                taken_count += count_signatures(&batch);
+                round.batches.push(batch);
+            }
+            self.signature_count -= taken_count;
+        }
+        let taken_count = self.submissions.len().min(SHARE_SIGNATURE_COUNT);
+        let taken = self.submissions.drain(..taken_count);
+        round.submissions.extend(taken.map(|(job, _)| job));
+        self.signature_count -= taken_count;
+    }
+}
+
+/// An empty batch counts as one signature, since it needs an answer too.
+fn count_signatures(batch: &SignedBatch) -> usize {
+    batch.requests().len().max(1)
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use dimora_ledger::testing::{TestCluster, derive_test_key};
+    use dimora_types::{
+        BankId, Batch, NodeId, Operation, Query, Signed, Submitter, Timestamp, Tip,
+    };
+
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(3);
+
+    pub fn create_batch(lane: u8, request_count: usize) -> Arc<SignedBatch> {
+        let cluster = TestCluster::new(4, 1);
+        let operation = Operation::Query {
+            nonce: [0; 16],
+            query: Query::Accounts,
+        };
+        let request = cluster.sign_request(Submitter::Bank(BankId(1)), &operation);
+        let lane = NodeId(lane);
+        let batch = Batch::new(
+            lane,
+            Tip::default(),
+            Timestamp(1),
+            vec![request; request_count],
+        );
+        let key = derive_test_key(Submitter::Node(lane));
+        Arc::new(Signed::sign(batch, lane, &key, cluster.file.cluster_id()))
+    }
+
+    #[test]
+    fn backlog_of_one_lane_delays_no_other_and_fills_the_rest_of_a_round() {
+        let now = Instant::now();
+        let mut jobs = Jobs::new(4, INTERVAL, now);
+        let flood = create_batch(0, 100);
+        (0..100).for_each(|_| jobs.push_batch(flood.clone()));
+        jobs.push_batch(create_batch(3, 100));
+        let round = jobs.start_round(now);
+        let lanes: Vec<_> = round.batches.iter().map(|batch| batch.lane().0).collect();
+        assert_eq!(lanes, [0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(jobs.signature_count, 8800);
+    }
+
+    #[test]
+    fn small_round_waits_only_for_the_interval_since_the_last_one() {
+        let start = Instant::now();
+        let mut jobs = Jobs::new(4, INTERVAL, start);
+        assert_eq!(jobs.get_deadline(), None);
+        jobs.push_batch(create_batch(0, 0));
+        assert_eq!(jobs.get_deadline(), Some(start + INTERVAL));
+        assert_eq!(jobs.start_round(start + INTERVAL).batches.len(), 1);
+        jobs.finish_round();
+        assert_eq!(jobs.get_deadline(), None);
+    }
+
+    #[test]
+    fn further_thread_starts_for_a_late_share_or_a_full_round() {
+        let start = Instant::now();
+        let mut jobs = Jobs::new(4, INTERVAL, start);
+        jobs.push_batch(create_batch(0, 1));
+        jobs.start_round(start);
+        let deadlines = [255, 1, 767, 1].map(|request_count| {
+            jobs.push_batch(create_batch(1, request_count));
+            jobs.get_deadline()
+        });
+        let late = Some(start + MAX_BACKLOG_DELAY);
+        assert_eq!(deadlines, [None, late, late, Some(start)]);
+    }
+}

@@ -1,0 +1,32 @@
+# Larger rounds of signature checks, on more threads
+
+**Problem.** With several client threads, the two `verify` threads of a node were 99 to 100% busy at 290,000 requests/s. A second thread started as soon as
+256 signatures waited, and a queue gave a round no more than 256, so rounds stayed small when the processor was scarcest.
+
+Microseconds per signature by the size of the round, with 2,400 Zipf signers, on one AMD EPYC core with AVX-512, best of 25:
+
+| 1 | 16 | 64 | 256 | 512 | 1,024 | 2,048 | 4,096 |
+|---|---|---|---|---|---|---|---|
+| 25.6 | 10.1 | 8.8 | 7.0 | 6.6 | 6.2 | 6.0 | 5.8 |
+
+**Decision.**
+
+- One thread takes all that waits, at most every 3 ms, as before. So nothing changes below 256 signatures per round, and rounds grow with the load by themselves.
+- A further thread starts at 1,024 waiting signatures. Twice that would gain 3%, and double the time of a round, which a transfer passes twice.
+- It also starts at 256, once the last round began 8 ms ago. Otherwise a thread that has lost its processor would hold up to 1,023.
+- A round takes 256 from each queue in turn until it is full. A flood on one lane still delays the others by one round, and now fills the rest of it.
+- A node has its cores less two as threads, from 2 to 16. The idle ones form a stack, so a light load stays on one thread. A shared condition variable
+  wakes them in turn, and each would have had cold caches and its own table of decompressed keys.
+- After a failed round, submissions are checked in groups of 32 before any is checked alone. One invalid signature would otherwise cost 1,024 single checks.
+
+A fixed longer interval, such as the prototype's 8 ms, was not built: it delays every transfer at a low load, where no processor time is lacking.
+
+**Measured** as in `client-threads.md`, without AVX-512, at 350,000 requests/s. The generators were 5 to 7 ms late at p99.
+
+| | receipts/s during the load | p50, ms | p99, ms | busiest `verify` thread | `verify`, µs per request on all nodes |
+|---|---|---|---|---|---|
+| before | 285,400, 288,100, 291,900 | 204, 208, 230 | 5,893, 5,434, 6,069 | 99 to 100% | 27.0 to 27.7 |
+| after | **344,800, 333,100, 343,500** | 110, 156, 119 | 180, 427, 197 | 43 to 50% | 25.8 to 27.4 |
+
+**A wrong guess.** We expected a quarter less processor time from the larger rounds, and got about 4%. Saturated threads already had rounds of several
+shares, and half of the cost is the square root for R, which no size reduces. The gain is from the threads. `execute` is now the busiest, at 70%.
