@@ -69,9 +69,16 @@ impl MaintenanceTasks {
         ];
         let mut schedule = tasks.map(|task| (task, Instant::now()));
         let mut damage_count = 0;
+        let mut needs_blocks = false;
         while !stop_signal.is_cancelled() {
             // The archiver waits for the repair of a segment that it cannot read.
             if std::mem::replace(&mut damage_count, self.reader.get_damage_count()) < damage_count {
+                schedule[SCRUB_TASK_INDEX].1 = Instant::now();
+            }
+            // A new retention rule can demand blocks that the node has deleted.
+            let needed_blocks =
+                std::mem::replace(&mut needs_blocks, self.reader.needs_unreleased_blocks());
+            if needs_blocks && !needed_blocks {
                 schedule[SCRUB_TASK_INDEX].1 = Instant::now();
             }
             for (task, due_at) in schedule

@@ -100,7 +100,8 @@ impl Maintenance {
         self.scrubber.set_committee(committee);
     }
 
-    /// Limits [`Retention::Prune`] to what the ledger's retention rule lets this node delete.
+    /// Limits [`Retention::Prune`] to what the ledger's retention rule lets this node delete. The scrub
+    /// reports any other old blocks that the node lacks.
     pub fn set_pruning_permission(&mut self, permission: PruningPermission) {
         if let Some(pruner) = &mut self.pruner {
             pruner.set_permission(permission);
@@ -165,6 +166,9 @@ impl Maintenance {
     ) -> Result<(), RepairError> {
         (self.repairer).repair_blocks(None, heights.clone(), committee, source)?;
         self.scrubber.return_to_repair(heights.end);
+        if let Some(pruner) = &self.pruner {
+            pruner.check_first_height();
+        }
         Ok(())
     }
 

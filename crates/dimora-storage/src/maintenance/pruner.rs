@@ -1,6 +1,5 @@
-//! Deletes the oldest segments, as far as the ledger's retention rule allows.
-
-use std::ops::Range;
+//! Deletes the oldest segments, as far as the ledger's retention rule allows, and notices if the log
+//! starts later than that.
 
 use dimora_types::{Height, PruningPermission};
 
@@ -35,12 +34,32 @@ impl Pruner {
 
     pub fn set_permission(&mut self, permission: PruningPermission) {
         self.permission = permission;
+        self.check_first_height();
+    }
+
+    /// Records whether blocks are missing that the rule has not released, as after a restore of a snapshot.
+    ///
+    /// A node without any permission fetches nothing: it may have pruned before the first rule, and its
+    /// disk may be too small. It raises an alert instead.
+    pub fn check_first_height(&self) {
+        let first_height = self.reader.get_first_height();
+        // The compaction of the active segment shrinks the log, which must not undo a deletion.
+        let slack_bytes = self.reader.settings.options.segment_bytes;
+        let lacks_blocks = first_height > 1
+            && !self.permission.is_empty()
+            && !self.is_released(first_height, slack_bytes);
+        let retention = &self.reader.state.retention;
+        retention.set_lacks_unreleased_blocks(lacks_blocks);
+        if lacks_blocks {
+            // Merges would otherwise drop the entries of the blocks that return.
+            retention.set_pruned_below(0);
+        }
     }
 
     /// Returns true if it has deleted a segment.
     pub fn prune_next_segment(&self) -> Result<bool> {
         let ranges = list_excess_segments(&self.reader, self.local_segment_count)?;
-        let Some(heights) = ranges.first().filter(|it| self.can_delete_segment(it)) else {
+        let Some(heights) = ranges.first().filter(|it| self.is_released(it.end, 0)) else {
             return Ok(false);
         };
         if let Err(error) = set_pruned_marker(&self.reader, true) {
@@ -60,16 +79,17 @@ impl Pruner {
         Ok(true)
     }
 
-    fn can_delete_segment(&self, heights: &Range<Height>) -> bool {
+    /// Returns true if the rule releases the blocks below `end_height`, for a log that is `slack_bytes` larger.
+    fn is_released(&self, end_height: Height, slack_bytes: u64) -> bool {
         let log = &self.reader.log;
-        let later_heights = (log.list_segments().into_iter()).filter(|it| *it >= heights.end);
+        let later_heights = (log.list_segments().into_iter()).filter(|it| *it >= end_height);
         // A segment that cannot be measured counts as empty, which only keeps more of the log.
         let mut later_sizes = later_heights.map(|height| {
             let name = SEGMENT_NAMES.format_name(height);
             log.directory.measure_file(&name).unwrap_or(0)
         });
-        let mut later_bytes = 0;
-        while !self.permission.can_delete(heights.end, later_bytes) {
+        let mut later_bytes = slack_bytes;
+        while !self.permission.can_delete(end_height, later_bytes) {
             let Some(size_bytes) = later_sizes.next() else {
                 return false;
             };

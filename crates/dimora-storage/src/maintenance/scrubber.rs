@@ -96,7 +96,7 @@ impl Scrubber {
     }
 
     /// Verifies every checksum of the next segment. Blocks before the first segment count as damaged
-    /// if execution waits for one, or if the store does not prune, so a node that joined from a
+    /// if execution waits for one, or if the store must keep them, so a node that joined from a
     /// snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
         let state_cursor = self.state_scrubber.cursor();
@@ -137,7 +137,8 @@ impl Scrubber {
             // The disk of a node that prunes may be too small for every block.
             let has_space =
                 || check_space(&*log.directory.disk, 0, Some(BACKFILL_RESERVE_BYTES)).is_ok();
-            if (keeps_history || is_awaited && has_space())
+            let is_needed = is_awaited || self.reader.needs_unreleased_blocks();
+            if (keeps_history || is_needed && has_space())
                 && first_height > 1
                 && self.scrubbed_from >= first_height
             {

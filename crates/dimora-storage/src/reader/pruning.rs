@@ -23,6 +23,12 @@ impl Reader {
         first_height > 1 && (has_marker || !is_archived && self.have_peers_pruned())
     }
 
+    /// Returns true while a node that prunes must fetch blocks before [`Self::get_first_height`], because
+    /// the retention rule has not released them and a peer may hold them.
+    pub fn needs_unreleased_blocks(&self) -> bool {
+        self.state.retention.lacks_unreleased_blocks() && !self.have_peers_pruned()
+    }
+
     /// Returns true if no peer could supply a block before [`Self::get_first_height`].
     pub(super) fn have_peers_pruned(&self) -> bool {
         let first_height = self.get_first_height();

@@ -11,6 +11,7 @@ struct Values {
     pruned_below: Height,
     has_pruned: bool,
     keeps_history: bool,
+    lacks_unreleased_blocks: bool,
     oldest_peer_height: Option<Height>,
 }
 
@@ -40,6 +41,15 @@ impl RetentionState {
 
     pub fn set_keeps_history(&self, keeps_history: bool) {
         self.0.lock().keeps_history = keeps_history;
+    }
+
+    /// Returns true if the node prunes, and the rule has not released the block before its first one.
+    pub fn lacks_unreleased_blocks(&self) -> bool {
+        self.0.lock().lacks_unreleased_blocks
+    }
+
+    pub fn set_lacks_unreleased_blocks(&self, lacks_blocks: bool) {
+        self.0.lock().lacks_unreleased_blocks = lacks_blocks;
     }
 
     /// Returns the oldest block that any peer claims to hold.

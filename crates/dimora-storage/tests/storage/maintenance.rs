@@ -150,7 +150,27 @@ fn pruning_stops_at_the_limit_of_the_retention_rule() {
     assert_eq!(prune_under(None, Some(1)), 1, "the log is under 1 MiB");
     let first_height = prune_under(Some(20), None);
     assert!((15..=20).contains(&first_height), "{first_height}");
+    assert!(!store.reader.lacks_history());
     assert!(prune_under(None, Some(0)) > 30);
+    assert!(!store.reader.lacks_history());
+
+    // A stricter rule demands the blocks again, unless it permits nothing or no peer has them.
+    for (below_height, keep_log_mib, oldest_peer_height, is_lacking) in [
+        (Some(20), None, 1, true),
+        (None, Some(1), 1, true),
+        (Some(20), None, 40, false),
+        (None, None, 1, false),
+    ] {
+        store
+            .reader
+            .set_oldest_peer_height(Some(oldest_peer_height));
+        prune_under(below_height, keep_log_mib);
+        assert_eq!(
+            store.reader.lacks_history(),
+            is_lacking,
+            "{below_height:?}, {keep_log_mib:?}, {oldest_peer_height}"
+        );
+    }
 }
 
 #[test]

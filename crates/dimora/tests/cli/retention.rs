@@ -80,6 +80,55 @@ fn only_the_named_node_prunes_until_the_operators_release_blocks_for_all() {
     assert_eq!(count_pruning_problems(&fixture), 0);
 }
 
+/// Replaces the node's data directory by its snapshot, which starts after block `height`.
+fn restore_snapshot(fixture: &Fixture, node: u8, height: u64) {
+    let data = format!("node-{node}/data");
+    let create = format!("backup create {data} snapshot-{node} --snapshot {CLUSTER}");
+    fixture.run(&create).expect_code(0);
+    fixture.run("local stop --dir .").expect_code(0);
+    let old_data = format!("old-{node}");
+    std::fs::rename(fixture.get_path(&data), fixture.get_path(&old_data)).unwrap();
+    let restore = format!("backup restore snapshot-{node} {data} --previous {old_data} {CLUSTER}");
+    fixture.run(&restore).expect_code(0);
+    assert!(get_oldest_height(fixture, node) > height);
+    fixture.run("local start --dir .").expect_code(0);
+}
+
+#[test]
+fn pruning_nodes_regain_the_unreleased_history_after_a_snapshot() {
+    let fixture = start_pruning_cluster();
+    execute_command(&fixture, "set-retention --prune-below-height 1").expect_code(0);
+    let heights: Vec<_> = (0..20).map(|_| send_payment(&fixture)).collect();
+    for node in 0..3 {
+        restore_snapshot(&fixture, node, heights[0]);
+        let wait = format!("status --wait 60s --history {CLUSTER}");
+        fixture.run(&wait).expect_code(0);
+        assert_eq!(get_oldest_height(&fixture, node), 1);
+    }
+    let statement = fixture.run_as_bank(2, "account statement").expect_json(0);
+    assert_eq!(
+        statement["entries"].as_array().unwrap().len(),
+        heights.len()
+    );
+}
+
+/// Only an execution from block 1 derives the entries, so the owner must keep the old directory.
+#[test]
+fn a_node_reports_the_unreleased_history_that_it_cannot_regain() {
+    let fixture = start_pruning_cluster();
+    let heights: Vec<_> = (0..30).map(|_| send_payment(&fixture)).collect();
+    let action = format!("set-retention --prune-below-height {}", heights[10]);
+    execute_command(&fixture, &action).expect_code(0);
+    (0..4).for_each(|node| wait_until_pruned(&fixture, node, 1));
+    restore_snapshot(&fixture, 0, heights[12]);
+    // A segment starts with the proposal before it, so a peer cannot supply its own oldest block.
+    wait_until("node 0 has fetched the blocks", || {
+        get_oldest_height(&fixture, 0) <= heights[10] + 1
+    });
+    let wait = format!("status --wait 3s --history {CLUSTER}");
+    (fixture.run(&wait)).expect_error(3, "keep every old data directory");
+}
+
 #[test]
 fn a_rule_that_releases_more_than_the_operators_can_mean_is_refused() {
     let fixture = Fixture::start_cluster(4);
