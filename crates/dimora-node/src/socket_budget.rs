@@ -12,8 +12,8 @@ const MAX_HANDSHAKE_COUNT: usize = 4096;
 const MAX_HTTP_COUNT: usize = 64;
 
 /// Storage and the runtimes keep a quarter of the descriptors within this range, but at least a
-/// twentieth and at most half. The id log of a large ledger alone holds up to 400.
-const RESERVED_FILE_COUNTS: (usize, usize) = (256, 1024);
+/// twentieth and at most half. Each of the two id indexes holds up to 280, and a large log 400.
+const RESERVED_FILE_COUNTS: (usize, usize) = (512, 2048);
 
 /// Each peer has a control and a bulk connection in each direction.
 const PEER_SOCKET_COUNT: usize = 2;

@@ -4,13 +4,15 @@
 //! not signed, because storage does not check their signatures.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use dimora_ledger::testing::TestCluster;
-use dimora_storage::{HistoryPage, Maintenance, Reader, Retention, Store, StoreOptions};
+use dimora_storage::{
+    Disk, FileDisk, HistoryPage, Maintenance, Reader, Retention, Store, StoreOptions,
+};
 use dimora_types::*;
 
 #[global_allocator]
@@ -45,6 +47,12 @@ struct Arguments {
     /// Before each interval, stores ids up to the next of these counts. Needs `--skip-log`.
     #[arg(long, value_delimiter = ',', requires = "skip_log")]
     stored_id_counts: Vec<u64>,
+    /// Deletes the id runs before each restart, which then builds the index again.
+    #[arg(long)]
+    rebuild_index: bool,
+    /// Drops the files from the page cache every second while transfers are measured.
+    #[arg(long)]
+    evict_cache: bool,
     /// Does all work on the calling thread, the two syncs of a group commit too.
     #[arg(long)]
     single_thread: bool,
@@ -204,17 +212,50 @@ fn main() -> Result<()> {
         }
         let total_count = (workload.next_id - FIRST_ORDERED_ID) as u64 + transfer_count;
         println!("up to {total_count} transfers:");
-        run_interval(&mut store, &mut workload, transfer_count)?;
+        std::thread::scope(|scope| {
+            let (_stop_sender, stop_receiver) = mpsc::channel::<()>();
+            if arguments.evict_cache {
+                let path = directory.path();
+                scope.spawn(move || evict_cache(path, &stop_receiver));
+            }
+            run_interval(&mut store, &mut workload, transfer_count)
+        })?;
         if arguments.skip_log {
             store.executor.write_checkpoint()?;
         }
         drop(store);
+        if arguments.rebuild_index {
+            remove_id_runs(directory.path())?;
+        }
         let start = Instant::now();
         store = Store::open_directory(directory.path(), &cluster, options.clone())?;
         println!("  restart {:.0?}", start.elapsed());
         print_disk_usage(directory.path(), total_count)?;
     }
     Ok(())
+}
+
+/// Runs until the sender of `stop_receiver` is dropped.
+fn evict_cache(directory: &Path, stop_receiver: &mpsc::Receiver<()>) {
+    let disk = FileDisk::open_read_only(directory).expect("the store has the directory open");
+    loop {
+        let names = disk.list_files().unwrap_or_default();
+        // A merge may have removed a file since the listing.
+        let files = names.iter().filter_map(|name| disk.open_file(name).ok());
+        files.for_each(|file| file.release_cache());
+        if stop_receiver.recv_timeout(Duration::from_secs(1))
+            != Err(mpsc::RecvTimeoutError::Timeout)
+        {
+            return;
+        }
+    }
+}
+
+fn remove_id_runs(directory: &Path) -> Result<()> {
+    let disk = FileDisk::open(directory)?;
+    let mut names = disk.list_files()?;
+    names.retain(|name| name.starts_with("index-"));
+    Ok(names.iter().try_for_each(|name| disk.remove_file(name))?)
 }
 
 fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: u64) -> Result<()> {

@@ -56,6 +56,8 @@ pub(crate) const TABLE_NAMES: NamePattern = NamePattern::new("segment", "table")
 pub(crate) const HEADER_NAMES: NamePattern = NamePattern::new("headers", "dat");
 pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern::new("evidence", "dat");
 pub(crate) const HISTORY_RUN_NAMES: NamePattern = NamePattern::new("history", "run");
+/// The unsorted entries of one shard, while an id index is built. The number is that of the shard.
+pub(crate) const SPILL_NAMES: NamePattern = NamePattern::new("index", "spill");
 /// An empty file whose number is the time of the last backup in milliseconds. It has no content,
 /// so that the node can read it whichever user has made the backup.
 pub(crate) const BACKUP_TIME_NAMES: NamePattern = NamePattern::new("backup", "time");
@@ -143,7 +145,7 @@ const FIXED_NAMES: [(&str, FileKind); 16] = [
     (RESTORED_NAME, FileKind::Scratch),
 ];
 
-const NUMBERED_NAMES: [(NamePattern, FileKind); 9] = [
+const NUMBERED_NAMES: [(NamePattern, FileKind); 10] = [
     (SEGMENT_NAMES, FileKind::Segment),
     (TABLE_NAMES, FileKind::Table),
     (get_page_file_names(Window), FileKind::Pages(Window)),
@@ -153,6 +155,7 @@ const NUMBERED_NAMES: [(NamePattern, FileKind); 9] = [
     (HISTORY_RUN_NAMES, FileKind::HistoryRun),
     (EVIDENCE_NAMES, FileKind::Evidence),
     (HEADER_NAMES, FileKind::Headers),
+    (SPILL_NAMES, FileKind::Scratch),
 ];
 
 impl FileKind {

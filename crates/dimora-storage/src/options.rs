@@ -24,7 +24,8 @@ pub struct StoreOptions {
     /// The id index writes a run at the first checkpoint after this many records. Until then they
     /// take 13 bytes of memory each, and a restart reads them from the id log.
     pub id_memtable_record_count: u64,
-    /// Memory for the id index's filters, at 2.7 bytes per id. Older filters are read from disk.
+    /// Memory for the filters of an id index's recent runs, at 2.7 bytes per id. Older ids move to shards,
+    /// whose filters take about 1 byte per id besides.
     pub id_filter_bytes: u64,
     /// A start verifies the newest index runs up to this size. Damage elsewhere is found on use.
     pub startup_verification_bytes: u64,

@@ -10,6 +10,7 @@
 //! and a bank cannot craft a payment reference that recovery mistakes for a record.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -188,6 +189,10 @@ impl RecordFile {
 
     pub fn release_cache(&self) {
         self.file.release_cache();
+    }
+
+    pub fn prefetch(&self, offsets: Range<u64>) {
+        self.file.prefetch(offsets);
     }
 
     pub fn disable_read_ahead(&self) {

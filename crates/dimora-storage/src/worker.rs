@@ -1,12 +1,17 @@
-//! Runs jobs in order, either on a background thread or at once on the caller's.
+//! Runs jobs in order, either on a background thread or at once on the caller's, or in parallel.
 
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::thread::{self, JoinHandle};
+
+use rayon::prelude::*;
 
 use crate::error::{IoContext, Result, StorageError};
 
 /// At this limit `submit` blocks. Each user waits for one job before it submits the next.
 const MAX_QUEUED_JOB_COUNT: usize = 1;
+
+/// Bounds the memory of [`map_in_parallel`]. More threads would wait for the disk.
+const MAX_PARALLEL_JOB_COUNT: usize = 8;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -68,4 +73,22 @@ impl<T> JobHandle<T> {
             Err(TryRecvError::Disconnected) => Err(StorageError::Stopped),
         }
     }
+}
+
+/// Returns the results in the order of `inputs`, or an error of one.
+pub(crate) fn map_in_parallel<I: Send, T: Send>(
+    uses_threads: bool,
+    inputs: Vec<I>,
+    job: impl Fn(I) -> Result<T> + Send + Sync,
+) -> Result<Vec<T>> {
+    if !uses_threads || inputs.len() < 2 {
+        return inputs.into_iter().map(job).collect();
+    }
+    let builder = rayon::ThreadPoolBuilder::new().thread_name(|_| "storage-bulk".to_owned());
+    let pool = builder
+        .num_threads(inputs.len().min(MAX_PARALLEL_JOB_COUNT))
+        .build();
+    let pool = pool.map_err(std::io::Error::other);
+    let jobs = inputs.into_par_iter().with_max_len(1);
+    (pool.add_context("start thread", "storage-bulk")?).install(|| jobs.map(job).collect())
 }

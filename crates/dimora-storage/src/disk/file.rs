@@ -249,6 +249,14 @@ impl DiskFile for File {
     }
 
     #[cfg(target_os = "linux")]
+    fn prefetch(&self, offsets: std::ops::Range<u64>) {
+        // No length would mean the whole file.
+        if let length @ Some(_) = std::num::NonZeroU64::new(offsets.end - offsets.start) {
+            let _ = rustix::fs::fadvise(self, offsets.start, length, rustix::fs::Advice::WillNeed);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
     fn disable_read_ahead(&self) {
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
     }

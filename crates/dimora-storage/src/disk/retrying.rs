@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -232,6 +233,10 @@ impl DiskFile for RetryingFile {
 
     fn release_cache(&self) {
         self.file.release_cache();
+    }
+
+    fn prefetch(&self, offsets: Range<u64>) {
+        self.file.prefetch(offsets);
     }
 
     fn disable_read_ahead(&self) {

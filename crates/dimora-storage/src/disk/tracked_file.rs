@@ -1,6 +1,7 @@
 //! The handles of one open file, which can all be moved to a copy of it.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -141,6 +142,10 @@ impl DiskFile for Handle {
 
     fn release_cache(&self) {
         self.file.read().release_cache();
+    }
+
+    fn prefetch(&self, offsets: Range<u64>) {
+        self.file.read().prefetch(offsets);
     }
 
     fn disable_read_ahead(&self) {

@@ -5,6 +5,7 @@
 //! unsynced changes may survive, and an unsynced write may be torn at any byte.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// One flat directory. File names contain no path separator.
@@ -66,6 +67,9 @@ pub trait DiskFile: Send + Sync {
 
     /// Advises that the synced content will not be read soon. It changes no content.
     fn release_cache(&self) {}
+
+    /// Starts reading `offsets` into the cache without waiting. It changes no content.
+    fn prefetch(&self, _offsets: Range<u64>) {}
 
     /// Advises that the reads through this handle are sparse. Other handles are not affected.
     fn disable_read_ahead(&self) {}

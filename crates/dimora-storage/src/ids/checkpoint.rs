@@ -1,32 +1,54 @@
 //! The id index's part of a checkpoint: the new pages, and now and then the memtable as a run.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::IdLog;
-use dimora_types::TransferId;
 
 use super::IdIndex;
+use super::greatest_ids::GreatestIds;
 use super::memtable::Memtable;
 use super::page_file::PageFile;
 use super::page_store::PageFlush;
 use crate::error::Result;
-use crate::index::{Run, RunDescriptor, RunFlush, remove_runs};
+use crate::index::{Run, RunDescriptor, RunFlush, Shard, remove_runs};
 
 /// The default is an index of no page. Opening it verifies all pages and indexes them.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct IdCheckpoint {
     pub(super) hash_secret: u128,
+    #[borsh(serialize_with = "write_runs", deserialize_with = "read_runs")]
     pub runs: Vec<RunDescriptor>,
     /// The runs cover the pages below this number.
     pub(super) indexed_page_count: u64,
-    pub(super) greatest_ids: Vec<Option<TransferId>>,
+    pub(super) greatest_ids: GreatestIds,
+}
+
+fn write_runs(runs: &[RunDescriptor], writer: &mut impl io::Write) -> io::Result<()> {
+    let pairs: Vec<_> = runs.iter().map(|run| (run, run.shard)).collect();
+    pairs.serialize(writer)
+}
+
+fn read_runs(reader: &mut impl io::Read) -> io::Result<Vec<RunDescriptor>> {
+    let pairs = Vec::<(RunDescriptor, Shard)>::deserialize_reader(reader)?;
+    let shards = pairs.iter().map(|pair| pair.1);
+    let bit_count = shards.clone().map(|shard| shard.bit_count).max();
+    let is_valid = |it: Shard| it.is_valid() && (it.is_whole() || Some(it.bit_count) == bit_count);
+    if !shards.into_iter().all(is_valid) {
+        let message = "the id runs have an invalid shard, or shards of several sizes";
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let join = |(run, shard)| RunDescriptor { shard, ..run };
+    Ok(pairs.into_iter().map(join).collect())
 }
 
 pub(crate) struct IdFlush {
     checkpoint: IdCheckpoint,
     pages: PageFlush,
     memtable: Option<Arc<Memtable>>,
+    /// Of the memtable's run. It is at least the last page, and exceeds that of every earlier run, expired ones too.
+    retain_until: u64,
     runs: RunFlush,
 }
 
@@ -49,7 +71,14 @@ impl IdIndex {
         }
         let first_generation = id_log.list_generations().next();
         let horizon = first_generation.map_or(open_page_number, |it| it.pages.start);
-        IdFlush {
+        let limits = self
+            .run_set
+            .runs()
+            .iter()
+            .map(|it| it.descriptor.retain_until);
+        let retain_until = limits.max().unwrap_or(0).saturating_add(1);
+        let flush = IdFlush {
+            retain_until: retain_until.max(open_page_number),
             checkpoint: IdCheckpoint {
                 hash_secret: self.hash_secret,
                 runs: Vec::new(),
@@ -59,7 +88,9 @@ impl IdIndex {
             pages: self.pages.start_flush(id_log),
             memtable: self.frozen.clone(),
             runs: self.run_set.start_flush(horizon),
-        }
+        };
+        self.update_view();
+        flush
     }
 
     pub fn finish_flush(&mut self, flushed: FlushedIds) {
@@ -67,10 +98,13 @@ impl IdIndex {
             self.spare = Arc::into_inner(memtable);
         }
         self.pages.finish_flush(flushed.files);
-        self.run_set.finish_flush(flushed.run);
+        if let Some(run) = flushed.run {
+            self.run_set.add_run(run);
+        }
+        self.update_view();
     }
 
-    pub(super) fn is_memtable_due(&self, page_number: u64) -> bool {
+    fn is_memtable_due(&self, page_number: u64) -> bool {
         self.active.record_count >= self.memtable_record_count
             || !self.active.can_address_page(page_number)
     }
@@ -81,8 +115,7 @@ impl IdFlush {
     pub fn write_files(&mut self) -> Result<(IdCheckpoint, FlushedIds)> {
         let mut checkpoint = std::mem::take(&mut self.checkpoint);
         let files = self.pages.write_files(self.runs.output.directory())?;
-        let write_run =
-            |it: Arc<Memtable>| it.write_run(&self.runs.output, checkpoint.indexed_page_count);
+        let write_run = |it: Arc<Memtable>| it.write_run(&self.runs.output, self.retain_until);
         let run = self.memtable.take().map(write_run).transpose()?;
         checkpoint.runs = std::mem::take(&mut self.runs.descriptors);
         checkpoint.runs.extend(run.iter().map(|run| run.descriptor));

@@ -49,22 +49,49 @@ impl IdEntry {
         writer.add_entry(self.hash.expand_bits(), &bits.to_le_bytes()[..ENTRY_BYTES])
     }
 
+    #[inline]
+    pub fn decode(entry: &[u8; ENTRY_BYTES]) -> Self {
+        let mut bytes = [0; 16];
+        bytes[..ENTRY_BYTES].copy_from_slice(entry);
+        let bits = u128::from_le_bytes(bytes);
+        Self {
+            hash: IdHash::from_high_bits((bits >> 16) as u64),
+            page_number: bits as u64 & ((1 << 40) - 1),
+        }
+    }
+
+    #[inline]
     pub fn decode_entries(bytes: &[u8]) -> impl Iterator<Item = Self> {
-        bytes.as_chunks::<ENTRY_BYTES>().0.iter().map(|entry| {
-            let mut bytes = [0; 16];
-            bytes[..ENTRY_BYTES].copy_from_slice(entry);
-            let bits = u128::from_le_bytes(bytes);
-            Self {
-                hash: IdHash::from_high_bits((bits >> 16) as u64),
-                page_number: bits as u64 & ((1 << 40) - 1),
-            }
-        })
+        bytes.as_chunks().0.iter().map(Self::decode)
     }
 }
 
+/// The payer in little-endian order, then the id. It is stored in the words that the hash loads,
+/// since a load that spans two stores waits until all earlier stores have reached the cache.
+#[inline]
 pub(crate) fn encode_id_key(key: &TransferKey) -> Key {
     let mut bytes = Key::default();
-    bytes[..4].copy_from_slice(&key.payer.0.to_le_bytes());
-    bytes[4..].copy_from_slice(&key.id.0);
+    let id = u128::from_le_bytes(key.id.0);
+    bytes[..16].copy_from_slice(&((id << 32) | u128::from(key.payer.0)).to_le_bytes());
+    bytes[16..].copy_from_slice(&key.id.0[12..]);
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{BankId, TransferId};
+
+    use super::*;
+
+    #[test]
+    fn a_key_is_the_payer_followed_by_the_id_as_in_stored_runs() {
+        let key = TransferKey {
+            payer: BankId(0x0302_0100),
+            id: TransferId(std::array::from_fn(|index| index as u8 + 4)),
+        };
+        assert_eq!(
+            encode_id_key(&key),
+            std::array::from_fn(|index| index as u8)
+        );
+    }
 }

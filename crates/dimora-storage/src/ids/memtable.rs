@@ -6,7 +6,7 @@
 
 use super::entry::{IdEntry, IdHash, SPARE_MASK};
 use crate::error::Result;
-use crate::index::{Run, RunOutput};
+use crate::index::{Run, RunOutput, Shard};
 
 const MIN_SLOT_COUNT: usize = 64;
 /// Room for the clusters that extend beyond the last first slot.
@@ -82,9 +82,8 @@ impl Memtable {
         *slot.expect("the caller has found the entry") = new_slot;
     }
 
-    /// Writes a run whose `retain_until` is `last_page_number`.
-    pub fn write_run(&self, output: &RunOutput, last_page_number: u64) -> Result<Run> {
-        let mut writer = output.create_writer(self.entry_count as u64)?;
+    pub fn write_run(&self, output: &RunOutput, retain_until: u64) -> Result<Run> {
+        let mut writer = output.create_writer(Shard::default(), self.entry_count as u64)?;
         let mut sorted = Vec::new();
         for cluster in self.slots.split(|slot| *slot == 0) {
             sorted.clear();
@@ -94,7 +93,7 @@ impl Memtable {
                 self.decode_slot(*slot).write_to_run(&mut writer)?;
             }
         }
-        output.finish_run(writer, 0, last_page_number)
+        output.finish_run(writer, 0, retain_until)
     }
 
     #[inline]
@@ -136,6 +135,10 @@ impl Memtable {
     /// Returns true if the memtable can point at `page_number` and at many pages after it.
     pub fn can_address_page(&self, page_number: u64) -> bool {
         page_number - self.first_page_number < SPARE_MASK / 2
+    }
+
+    pub fn can_store_page(&self, page_number: u64) -> bool {
+        page_number - self.first_page_number < SPARE_MASK
     }
 
     fn encode_slot(&self, entry: IdEntry) -> u64 {

@@ -1,97 +1,188 @@
-//! Merges the runs of the id index, and drops the entries of expired pages.
+//! Decides which runs of the id index to merge.
 //!
-//! Runs whose filters are resident are merged by tier. When their filters near the memory limit,
-//! all runs become one. So a lookup reads one filter from disk however many ids are stored.
+//! Recent runs span all hashes and are merged by tier. When their filters near half of the memory limit,
+//! a sweep copies their entries into each shard in turn, and then drops them. It ends when the next is
+//! due, so its cost per new id is even. A shard has a base run and a smaller delta run, so a lookup
+//! tests two ribbon filters however many ids are stored.
+//!
+//! A sweep has no state of its own. `retain_until` increases from each recent run to the next, and a
+//! shard's *cover* is the greatest among its runs. Invariant: a shard holds its entries of every recent
+//! run up to its cover.
 
 use std::ops::Range;
 
-use super::entry::IdEntry;
-use crate::error::Result;
-use crate::index::{MergeJob, Run, RunSet, select_tier_inputs};
+use super::entry::{ENTRY_BYTES, IdEntry};
+use crate::index::{EntryFormat, MAX_SHARD_BIT_COUNT, MergePlan, Run, RunSet, Shard};
+use crate::options::StoreOptions;
 
-/// More inputs rewrite an entry less often, and leave a lookup more filters to probe.
+/// More inputs rewrite an entry less often, and leave a lookup more filters to test.
 const TIER_INPUT_COUNT: usize = 5;
 
-/// The tier of the output of a full merge.
-const BASE_TIER: u8 = u8::MAX;
+pub(super) const DELTA_TIER: u8 = 0;
+pub(super) const BASE_TIER: u8 = 1;
 
-/// A full merge rewrites at most this many old entries for each new one.
-const MAX_REWRITE_RATIO: u64 = 64;
+/// A sweep takes at least this many bytes of recent filters, or 120,000 ids, into each shard.
+const MIN_SHARD_FILTER_BYTES: u64 = 512 << 10;
 
-/// Returns the indexes of the runs to merge, and the tier of the output.
-pub(super) fn select_inputs(run_set: &RunSet) -> Option<(Range<usize>, u8)> {
-    let runs = run_set.runs();
-    let oldest = runs.first()?;
-    let base_bytes = u64::from(!oldest.has_resident_filter()) * oldest.filter_bytes();
-    let new_bytes = runs.iter().map(Run::filter_bytes).sum::<u64>() - base_bytes;
-    // The rest of the limit is for the runs that are written during the merge.
-    let due_bytes = (run_set.max_filter_bytes() / 8 * 5).max(base_bytes / MAX_REWRITE_RATIO);
-    if runs.len() > 1 && new_bytes > due_bytes && !run_set.is_busy(oldest) {
-        let is_idle = !runs.iter().any(|run| run_set.is_busy(run));
-        return is_idle.then_some((0..runs.len(), BASE_TIER));
+/// With a small `filter_bytes`, a few memtables must not make a sweep overdue.
+const MIN_OVERDUE_ENTRY_COUNT: u64 = 10_000_000;
+
+/// The size of a recent run's filter per 3 entries.
+const FILTER_BYTES_PER_THREE_ENTRIES: u64 = 8;
+
+/// Drops the entries of expired pages.
+pub(super) struct IdEntryFormat {
+    /// Sorted.
+    pub retained_pages: Vec<Range<u64>>,
+}
+
+impl EntryFormat for IdEntryFormat {
+    const KEY_BYTES: usize = ENTRY_BYTES;
+
+    #[inline]
+    fn parse_entry(&self, bytes: &[u8]) -> Option<(u64, usize)> {
+        let entry = IdEntry::decode(bytes.first_chunk()?);
+        Some((entry.hash.expand_bits(), ENTRY_BYTES))
     }
-    let indexes = select_tier_inputs(run_set, TIER_INPUT_COUNT, |_| true)?;
-    let tier = runs[indexes.start].descriptor.tier.saturating_add(1);
-    Some((indexes, tier))
+
+    #[inline]
+    fn is_retained(&self, entry: &[u8]) -> bool {
+        IdEntry::decode_entries(entry).all(|IdEntry { page_number, .. }| {
+            let ranges = &self.retained_pages;
+            let index = ranges.partition_point(|pages| pages.end <= page_number);
+            ranges.get(index).is_some_and(|it| it.start <= page_number)
+        })
+    }
 }
 
-/// Reads one run in order.
-struct Cursor<'a> {
-    run: &'a Run,
-    next_bucket_index: u64,
-    entries: Vec<IdEntry>,
-    /// The entries before this index have been written.
-    start: usize,
+#[derive(Clone, Copy)]
+pub(super) struct SweepPolicy {
+    /// The memory for the filters of the recent runs.
+    filter_bytes: u64,
 }
 
-/// `retained_pages` is sorted.
-pub(super) fn merge_runs(job: &MergeJob, tier: u8, retained_pages: &[Range<u64>]) -> Result<Run> {
-    let is_retained = |entry: &IdEntry| {
-        let index = retained_pages.partition_point(|pages| pages.end <= entry.page_number);
-        let pages = retained_pages.get(index);
-        pages.is_some_and(|pages| pages.contains(&entry.page_number))
-    };
-    let create_cursor = |run| Cursor {
-        run,
-        next_bucket_index: 0,
-        entries: Vec::new(),
-        start: 0,
-    };
-    let mut cursors: Vec<_> = job.inputs.iter().map(create_cursor).collect();
-    let (mut writer, mut bytes, mut merged) = (job.create_writer()?, Vec::new(), Vec::new());
-    loop {
-        for cursor in &mut cursors {
-            while cursor.start == cursor.entries.len()
-                && cursor.next_bucket_index < cursor.run.descriptor.bucket_count
-            {
-                bytes.clear();
-                job.read_entries(cursor.run, &mut cursor.next_bucket_index, &mut bytes)?;
-                cursor.start = 0;
-                cursor.entries.clear();
-                let entries = IdEntry::decode_entries(&bytes).filter(is_retained);
-                cursor.entries.extend(entries);
+impl SweepPolicy {
+    pub fn new(options: &StoreOptions) -> Self {
+        Self {
+            filter_bytes: options.id_filter_bytes,
+        }
+    }
+
+    /// The shards keep their number for as long as one has a run.
+    pub fn select_bit_count(self, runs: &[Run]) -> u8 {
+        let mut shards = runs.iter().map(|run| run.descriptor.shard);
+        let shard_count = (self.filter_bytes / MIN_SHARD_FILTER_BYTES).max(2);
+        let default_count = (shard_count.ilog2() as u8).min(MAX_SHARD_BIT_COUNT);
+        (shards.find(|shard| !shard.is_whole())).map_or(default_count, |shard| shard.bit_count)
+    }
+
+    /// A sweep starts at this many recent entries.
+    pub fn get_due_entry_count(self) -> u64 {
+        self.filter_bytes / 16 * 7 * 3 / FILTER_BYTES_PER_THREE_ENTRIES
+    }
+
+    /// Returns true if execution must wait for the sweep, which bounds the memory of the recent filters.
+    pub fn is_sweep_overdue(self, runs: &[Run]) -> bool {
+        let recent_count = count_entries(runs.iter().filter(|run| is_recent(run)));
+        recent_count > (4 * self.get_due_entry_count()).max(MIN_OVERDUE_ENTRY_COUNT)
+    }
+
+    pub fn list_covers(self, runs: &[Run]) -> Vec<u64> {
+        list_covers(runs, self.select_bit_count(runs))
+    }
+
+    /// Returns the size at which the delta of `shard` is merged into its base.
+    ///
+    /// Each sweep rewrites the delta, so the geometric mean below minimizes the entries written per new
+    /// id. It differs among neighbouring shards, so that each sweep rewrites a few bases, and none all.
+    pub fn get_max_delta_count(self, shard: Shard, base_count: u64) -> u64 {
+        let swept_count = self.get_due_entry_count() >> shard.bit_count;
+        let best_count = base_count.saturating_mul(2 * swept_count).isqrt();
+        (best_count * (12 + u64::from(shard.index) % 8) / 16).min(base_count)
+    }
+
+    /// `unflushed_count` is the number of entries in the memtables.
+    pub fn plan_merge(self, run_set: &RunSet, unflushed_count: u64) -> Option<MergePlan> {
+        let covers = self.list_covers(run_set.runs());
+        let greatest_cover = *covers.iter().max()?;
+        self.plan_sweep_step(run_set, &covers, unflushed_count)
+            .or_else(|| {
+                let is_unswept = |group: &[Run]| group[0].descriptor.retain_until > greatest_cover;
+                MergePlan::select_tier(run_set, TIER_INPUT_COUNT, is_unswept)
+            })
+    }
+
+    fn plan_sweep_step(
+        self,
+        run_set: &RunSet,
+        covers: &[u64],
+        unflushed_count: u64,
+    ) -> Option<MergePlan> {
+        if run_set.is_merging_shard() {
+            return None;
+        }
+        let (runs, greatest_cover) = (run_set.runs(), *covers.iter().max()?);
+        let recent_runs = runs.iter().filter(|run| is_recent(run));
+        let unswept =
+            (recent_runs.clone()).filter(|it| it.descriptor.retain_until > greatest_cover);
+        let unswept_count = count_entries(unswept.clone());
+        let due_count = self.get_due_entry_count();
+        let (index, retain_until) = match covers.iter().position(|it| *it < greatest_cover) {
+            Some(index) => (index, greatest_cover),
+            None if unswept_count > due_count => {
+                (0, unswept.map(|run| run.descriptor.retain_until).max()?)
             }
-        }
-        cursors.retain(|cursor| cursor.start < cursor.entries.len());
-        // No cursor has an unread entry below the least of the last hashes.
-        let last_entries = cursors.iter().filter_map(|cursor| cursor.entries.last());
-        let Some(bound) = last_entries.map(|entry| entry.hash).min() else {
-            return job.finish_run(writer, tier);
+            None => return None,
         };
-        for cursor in &mut cursors {
-            let rest = &cursor.entries[cursor.start..];
-            // The first test ends the merge even if a run is not sorted.
-            let count = match rest.last() {
-                Some(last) if last.hash == bound => rest.len(),
-                _ => rest.partition_point(|entry| entry.hash <= bound),
-            };
-            merged.extend_from_slice(&rest[..count]);
-            cursor.start += count;
+        // The steps are spread over the arrival of the next `due_count` entries.
+        let awaited_count = due_count * index as u64 / covers.len() as u64;
+        let arrived_count = if retain_until == greatest_cover {
+            unswept_count + unflushed_count
+        } else {
+            0
+        };
+        if arrived_count < awaited_count {
+            return None;
         }
-        // The stable sort finds the sorted slices and only merges them.
-        merged.sort_by_key(|entry| entry.hash);
-        merged
-            .drain(..)
-            .try_for_each(|entry| entry.write_to_run(&mut writer))?;
+        let shard = Shard {
+            bit_count: self.select_bit_count(runs),
+            index: index as u8,
+        };
+        let swept_range = covers[index] + 1..=retain_until;
+        let (base, mut inputs): (Vec<_>, Vec<_>) = (runs.iter())
+            .filter(|run| run.descriptor.shard == shard)
+            .chain(recent_runs.filter(|run| swept_range.contains(&run.descriptor.retain_until)))
+            .cloned()
+            .partition(|run| !is_recent(run) && run.descriptor.tier == BASE_TIER);
+        let delta_count: u64 = inputs.iter().map(|run| run.count_entries(shard)).sum();
+        let mut tier = DELTA_TIER;
+        if delta_count >= self.get_max_delta_count(shard, count_entries(base.iter())) {
+            inputs.splice(..0, base);
+            tier = BASE_TIER;
+        }
+        Some(MergePlan {
+            inputs,
+            shard,
+            tier,
+            retain_until,
+        })
     }
+}
+
+/// Returns the cover of each of the shards that have `bit_count` bits.
+pub(super) fn list_covers(runs: &[Run], bit_count: u8) -> Vec<u64> {
+    let mut covers = vec![0; 1 << bit_count];
+    for run in runs.iter().filter(|run| !is_recent(run)) {
+        let cover = &mut covers[usize::from(run.descriptor.shard.index)];
+        *cover = run.descriptor.retain_until.max(*cover);
+    }
+    covers
+}
+
+pub(super) fn is_recent(run: &Run) -> bool {
+    run.descriptor.shard.is_whole()
+}
+
+fn count_entries<'a>(runs: impl Iterator<Item = &'a Run>) -> u64 {
+    runs.map(|run| run.descriptor.entry_count).sum()
 }

@@ -5,35 +5,41 @@
 //! the key's hash points at the page of its newest record. Other entries cost time only.
 //!
 //! The index is a function of the pages, so it is built again if it is damaged or not trusted.
-//! `journal/id-log.md` has the measurements.
+//! `journal/id-log.md` and `journal/sharded-id-index.md` have the measurements.
 
 mod checkpoint;
 mod entry;
+mod greatest_ids;
 mod lookahead;
 mod memtable;
 mod merge;
+mod open;
 mod page_file;
 mod page_store;
 mod prepared;
-mod prober;
 mod rebuild;
+mod spill;
+mod view;
 
 use std::sync::Arc;
 
 pub(crate) use checkpoint::{FlushedIds, IdCheckpoint, IdFlush};
 use dimora_ledger::{PageRecords, RecordLocation, TransferSource};
-use dimora_types::{TransferId, TransferKey, TransferRecord};
+use dimora_types::{Block, TransferKey, TransferRecord};
 pub(crate) use entry::encode_id_key;
 use entry::{IdEntry, IdHash};
+pub(crate) use greatest_ids::GreatestIds;
 use lookahead::Lookahead;
 use memtable::Memtable;
+use merge::{IdEntryFormat, SweepPolicy, is_recent};
+pub(crate) use open::get_id_log;
 pub(crate) use page_file::{PageFile, PageFileId};
 use page_store::PageStore;
 use prepared::PreparedBlock;
-pub(crate) use rebuild::get_id_log;
+use view::IdView;
 
 use crate::error::Result;
-use crate::index::{FilterMask, KeyHasher, MergeJob, RunSet};
+use crate::index::{KeyHasher, RunSet};
 
 /// A key that is written again gets another entry, which needs no read. From this many on, an
 /// entry is reused, so that a bank cannot build a long cluster in the memtable.
@@ -51,8 +57,12 @@ pub(crate) struct IdIndex {
     /// A memtable becomes a run at the first checkpoint after this many records.
     memtable_record_count: u64,
     run_set: RunSet,
-    /// By payer. A greater id is new, so a bank with time-ordered ids needs no lookup.
-    greatest_ids: Vec<Option<TransferId>>,
+    policy: SweepPolicy,
+    /// Has the runs of `run_set` whenever a lookup can happen.
+    view: Arc<IdView>,
+    /// Set if opening has built runs, which no checkpoint lists yet.
+    is_rebuilt: bool,
+    greatest_ids: GreatestIds,
     prepared: PreparedBlock,
     lookahead: Lookahead,
     /// The key of the last lookup, which is usually the next to be written.
@@ -72,7 +82,7 @@ impl IdIndex {
         let (hash, may_be_in_runs) =
             prepared.unwrap_or_else(|| (IdHash::compute(&self.hasher, key), true));
         self.last_lookup = Some((*key, hash));
-        if exceeds_greatest_id(&self.greatest_ids, key) {
+        if self.greatest_ids.is_exceeded_by(key) {
             return Ok(None);
         }
         for memtable in memtables {
@@ -85,24 +95,22 @@ impl IdIndex {
                 return Ok(Some(record));
             }
         }
-        if may_be_in_runs {
-            self.search_runs(hash, key)
-        } else {
-            Ok(None)
+        if !may_be_in_runs {
+            return Ok(None);
         }
+        let page_numbers = self.view.list_pages(hash)?.into_iter();
+        search_pages(&mut self.pages, &self.hasher, page_numbers, key)
     }
 
-    fn search_runs(&mut self, hash: IdHash, key: &TransferKey) -> Result<Option<TransferRecord>> {
-        let mask = FilterMask::new(hash.expand_bits());
-        for run in self.run_set.runs().iter().rev() {
-            let bytes = run.read_candidates(hash.expand_bits(), &mask)?;
-            let entries = IdEntry::decode_entries(&bytes).filter(|entry| entry.hash == hash);
-            let page_numbers = entries.map(|entry| entry.page_number);
-            if let Some(record) = search_pages(&mut self.pages, &self.hasher, page_numbers, key)? {
-                return Ok(Some(record));
-            }
-        }
-        Ok(None)
+    /// Optional: names the block after the next, so that its lookups are prepared meanwhile.
+    pub fn announce_block(&mut self, block: &Arc<Block>) {
+        self.lookahead.announce_block(block, &self.view);
+    }
+
+    /// Must precede the lookups of `block` that have a source.
+    pub fn prepare_block(&mut self, block: &Block) -> Result<()> {
+        self.prepared = self.lookahead.prepare_block(block, &self.view)?;
+        Ok(())
     }
 
     #[inline]
@@ -114,13 +122,7 @@ impl IdIndex {
     /// `key.payer` must be a registered bank or `NO_BANK`, since those have dense ids.
     #[inline]
     fn add_entry(&mut self, key: &TransferKey, page_number: u64) {
-        let payer_index = key.payer.0 as usize;
-        if payer_index >= self.greatest_ids.len() {
-            self.greatest_ids.resize(payer_index + 1, None);
-        }
-        if exceeds_greatest_id(&self.greatest_ids, key) {
-            self.greatest_ids[payer_index] = Some(key.id);
-        }
+        self.greatest_ids.include_key(key);
         let hash = match &self.last_lookup {
             Some((last_key, hash)) if last_key == key => *hash,
             _ => IdHash::compute(&self.hasher, key),
@@ -157,12 +159,37 @@ impl IdIndex {
 
     /// Installs the finished merges and starts those that are due.
     pub fn advance_merges(&mut self) -> Result<()> {
-        self.run_set.advance_merges(|run_set| {
-            let (indexes, tier) = merge::select_inputs(run_set)?;
+        if self.policy.is_sweep_overdue(self.run_set.runs()) {
+            self.run_set.wait_for_shard()?;
+        }
+        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
+        let unflushed_count = memtables.map(|table| table.record_count).sum();
+        let result = self.run_set.advance_merges(|run_set| {
+            let plan = self.policy.plan_merge(run_set, unflushed_count)?;
             let retained_pages = self.pages.list_retained_pages();
-            let merge = move |job: &MergeJob| merge::merge_runs(job, tier, &retained_pages);
-            Some((indexes, merge))
-        })
+            Some((plan, IdEntryFormat { retained_pages }))
+        });
+        let covers = self.policy.list_covers(self.run_set.runs());
+        let least_cover = covers.into_iter().min().unwrap_or(0);
+        (self.run_set)
+            .drop_runs(|run| is_recent(run) && run.descriptor.retain_until <= least_cover);
+        if !Arc::ptr_eq(&self.view.runs, self.run_set.runs()) {
+            self.update_view();
+        }
+        result
+    }
+
+    fn update_view(&mut self) {
+        self.view = Arc::new(IdView::new(
+            self.hasher,
+            self.run_set.runs().clone(),
+            self.pages.files().to_vec(),
+            self.greatest_ids.clone(),
+        ));
+    }
+
+    pub fn is_rebuilt(&self) -> bool {
+        self.is_rebuilt
     }
 
     pub fn read_page(&mut self, page_number: u64) -> Result<PageRecords> {
@@ -216,6 +243,7 @@ fn search_pages(
     };
     let mut page_numbers: Vec<_> = page_numbers.chain([first_number]).collect();
     page_numbers.sort_unstable();
+    page_numbers.dedup();
     for number in page_numbers.into_iter().rev() {
         let records = pages.read_page(number)?;
         if let Some((_, record)) = records.iter().rfind(|it| it.0 == *key) {
@@ -230,10 +258,4 @@ fn search_pages(
         }
     }
     Ok(None)
-}
-
-#[inline]
-fn exceeds_greatest_id(greatest_ids: &[Option<TransferId>], key: &TransferKey) -> bool {
-    let greatest = greatest_ids.get(key.payer.0 as usize).copied().flatten();
-    greatest.is_none_or(|greatest| u128::from_be_bytes(greatest.0) < u128::from_be_bytes(key.id.0))
 }

@@ -9,7 +9,7 @@ use dimora_ledger::{Generation, ID_PAGE_BYTES, hash_id_page};
 use dimora_types::{Digest, IdLogKind};
 
 use crate::directory::DataDirectory;
-use crate::error::{Result, tolerate_damage};
+use crate::error::{Result, StorageError, tolerate_damage};
 use crate::layout::get_page_file_names;
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
@@ -196,14 +196,36 @@ impl PageFile {
 
     /// Checks all pages against the generation's digest, which the state hash covers.
     pub fn verify_digest(&self) -> Result<()> {
+        self.read_verified_pages(|_, _| Ok(()))
+    }
+
+    /// The same, and calls `visit` with each page before the result is known.
+    pub(super) fn read_verified_pages(
+        &self,
+        mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
         let mut digest = Digest::default();
-        self.read_pages(self.pages.clone(), |_, page| {
+        self.read_pages(self.pages.clone(), |number, page| {
             digest = hash_id_page(&digest, page);
-            Ok(())
+            visit(number, page)
         })?;
         if digest != self.digest {
             return Err(self.file.report_damage(FILE_HEADER_BYTES));
         }
         Ok(())
+    }
+
+    pub(super) fn prefetch_page(&self, number: u64) {
+        (self.file).prefetch(self.get_offset(number)..self.get_offset(number + 1));
+    }
+
+    pub(super) fn report_damage(&self, number: u64) -> StorageError {
+        self.file.report_damage(self.get_offset(number))
+    }
+
+    /// `files` are those of one log, in order.
+    pub(super) fn find_file(files: &[Self], number: u64) -> Option<&Self> {
+        let index = files.partition_point(|file| file.pages.end <= number);
+        files.get(index).filter(|file| file.pages.contains(&number))
     }
 }

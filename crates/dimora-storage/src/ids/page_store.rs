@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dimora_ledger::{
-    Generation, ID_PAGE_BYTES, IdLog, PageRecords, RecordLocation, decode_id_page,
+    Generation, ID_PAGE_BYTES, IdLog, Ledger, NO_BANK, PageRecords, RecordLocation, decode_id_page,
 };
-use dimora_types::IdLogKind;
+use dimora_types::{IdLogKind, TransferKey};
 
 use super::page_file::{PageFile, PageFileId};
 use crate::directory::DataDirectory;
@@ -23,6 +23,9 @@ struct PageBuffer {
 pub(super) struct PageStore {
     log: IdLogKind,
     files: Vec<PageFile>,
+    /// The files before the last checkpoint. Closing a removed file frees its blocks, which is slow, so
+    /// the next checkpoint's thread drops them.
+    previous_files: Vec<PageFile>,
     /// The pages that a checkpoint is writing.
     frozen: Option<Arc<PageBuffer>>,
     active: PageBuffer,
@@ -38,6 +41,7 @@ pub(super) struct PageStore {
 pub(super) struct PageFlush {
     log: IdLogKind,
     files: Vec<PageFile>,
+    _previous_files: Vec<PageFile>,
     generations: Vec<Generation>,
     buffer: Arc<PageBuffer>,
 }
@@ -53,6 +57,19 @@ impl PageBuffer {
     }
 }
 
+/// Returns the keys of a page, or `None` unless it decodes and `ledger` knows each payer.
+pub(super) fn decode_keys(page: &[u8], ledger: &Ledger) -> Option<Vec<TransferKey>> {
+    let directory = ledger.directory();
+    let check_key = |(key, _): (TransferKey, _)| {
+        (key.payer == NO_BANK || directory.get_bank(key.payer).is_some()).then_some(key)
+    };
+    decode_id_page(page)
+        .ok()?
+        .into_iter()
+        .map(check_key)
+        .collect()
+}
+
 impl PageStore {
     /// Removes the files that `id_log` does not list.
     pub fn open(directory: &DataDirectory, log: IdLogKind, id_log: &IdLog) -> Result<Self> {
@@ -62,6 +79,7 @@ impl PageStore {
         Ok(Self {
             log,
             files,
+            previous_files: Vec::new(),
             frozen: None,
             spare_bytes: Vec::new(),
             active: PageBuffer {
@@ -78,25 +96,18 @@ impl PageStore {
         &self.files
     }
 
-    pub fn decode_page(&self, number: u64, bytes: &[u8]) -> Result<PageRecords> {
+    fn decode_page(&self, number: u64, bytes: &[u8]) -> Result<PageRecords> {
         decode_id_page(bytes).map_err(|_| self.report_damage(number))
     }
 
     pub fn report_damage(&self, number: u64) -> StorageError {
-        match self.find_file(number) {
-            Some(pages) => pages.file.report_damage(pages.get_offset(number)),
+        match PageFile::find_file(&self.files, number) {
+            Some(pages) => pages.report_damage(number),
             None => StorageError::Damaged {
                 file: get_page_file_names(self.log).format_name(number),
                 offset: 0,
             },
         }
-    }
-
-    fn find_file(&self, number: u64) -> Option<&PageFile> {
-        let index = self.files.partition_point(|it| it.pages.end <= number);
-        self.files
-            .get(index)
-            .filter(|it| it.pages.contains(&number))
     }
 
     /// Returns the pages that may hold a retained record, in ascending order.
@@ -146,7 +157,7 @@ impl PageStore {
             return self.decode_page(number, page);
         }
         let mut records = Vec::new();
-        if let Some(file) = self.find_file(number) {
+        if let Some(file) = PageFile::find_file(&self.files, number) {
             file.read_pages(number..number + 1, |_, page| {
                 self.decode_page(number, page)
                     .map(|decoded| records = decoded)
@@ -176,13 +187,14 @@ impl PageStore {
         PageFlush {
             log: self.log,
             files: self.files.clone(),
+            _previous_files: std::mem::take(&mut self.previous_files),
             generations: id_log.list_generations().cloned().collect(),
             buffer,
         }
     }
 
     pub fn finish_flush(&mut self, files: Vec<PageFile>) {
-        self.files = files;
+        self.previous_files = std::mem::replace(&mut self.files, files);
         if let Some(buffer) = self.frozen.take().and_then(Arc::into_inner) {
             self.spare_bytes = buffer.bytes;
         }

@@ -1,14 +1,16 @@
 //! The hashes and filter results of a block's transfers, computed ahead of their execution so
 //! that cache misses and disk reads overlap.
+//!
+//! A result states the cover of its view. Every entry that is flushed later is in a run with a greater
+//! `retain_until`, whatever merges follow, so only those runs are tested again.
 
 use dimora_ledger::TransferSource;
 use dimora_types::{Block, TransferKey};
 
 use super::entry::IdHash;
 use super::memtable::Memtable;
-use super::prober::Prober;
+use super::view::IdView;
 use crate::error::Result;
-use crate::index::{KeyHasher, Run};
 
 /// Memtable slots are loaded in groups, because those of a whole block may exceed the cache.
 const PREFETCH_COUNT: usize = 64;
@@ -25,17 +27,12 @@ pub(super) struct PreparedBlock {
     /// For each request, the index of its first lookup.
     request_offsets: Vec<usize>,
     prefetched_count: usize,
+    /// The greatest among the views that `lookups` were matched with.
+    cover: Option<u64>,
 }
 
 impl PreparedBlock {
-    /// Probes the filters of `runs` for the keys that pass `may_be_stored`.
-    pub fn new(
-        block: &Block,
-        hasher: &KeyHasher,
-        prober: &Prober,
-        runs: &[Run],
-        may_be_stored: impl Fn(&TransferKey) -> bool,
-    ) -> Result<Self> {
+    pub fn new(block: &Block, view: &IdView) -> Result<Self> {
         let mut lookups = Vec::with_capacity(block.transfer_count());
         let mut request_offsets = Vec::with_capacity(block.request_count());
         for request in block.prefetch_requests() {
@@ -47,23 +44,34 @@ impl PreparedBlock {
                 let key = TransferKey { payer, id };
                 PreparedLookup {
                     key,
-                    hash: IdHash::compute(hasher, &key),
-                    may_be_in_runs: may_be_stored(&key),
+                    hash: IdHash::compute(&view.hasher, &key),
+                    may_be_in_runs: false,
                 }
             }));
         }
-        let probed = lookups.iter().filter(|lookup| lookup.may_be_in_runs);
-        let hashes: Vec<_> = probed.map(|lookup| lookup.hash.expand_bits()).collect();
-        let candidates = prober.find_candidates(runs, &hashes)?;
-        let probed = lookups.iter_mut().filter(|it| it.may_be_in_runs);
-        for (lookup, is_candidate) in probed.zip(candidates) {
-            lookup.may_be_in_runs = is_candidate;
-        }
-        Ok(Self {
+        let mut prepared = Self {
             lookups,
             request_offsets,
-            prefetched_count: 0,
-        })
+            ..Self::default()
+        };
+        prepared.match_newer_runs(view)?;
+        Ok(prepared)
+    }
+
+    /// Makes the results valid for `view`.
+    pub fn match_newer_runs(&mut self, view: &IdView) -> Result<()> {
+        if self.cover >= view.cover {
+            return Ok(());
+        }
+        let is_open = |it: &&mut PreparedLookup| !it.may_be_in_runs && view.may_have_key(&it.key);
+        let selected: Vec<_> = self.lookups.iter_mut().filter(is_open).collect();
+        let hashes: Vec<_> = selected.iter().map(|lookup| lookup.hash).collect();
+        let matches = view.match_hashes(&hashes, self.cover)?;
+        for (lookup, is_match) in selected.into_iter().zip(matches) {
+            lookup.may_be_in_runs = is_match;
+        }
+        self.cover = view.cover;
+        Ok(())
     }
 
     /// Returns the hash of `key` and whether a run may hold it, if `key` is at `source`.

@@ -1,112 +1,200 @@
-//! Opens the id index, and indexes the pages that its runs do not cover.
+//! Builds the shards of an id index from its log, in two parallel passes.
+//!
+//! The first checks each generation against its digest, and distributes its entries to one temporary
+//! file per shard. The second sorts each shard and removes its file. So the log is read once, and
+//! the build needs no more disk space than its result. A crash leaves only files that no checkpoint
+//! lists, and the next start builds again.
 
-use dimora_ledger::{IdLog, Ledger};
-use dimora_types::IdLogKind;
+use dimora_ledger::Ledger;
+use parking_lot::Mutex;
 
-use super::lookahead::Lookahead;
-use super::memtable::Memtable;
-use super::page_store::PageStore;
-use super::prepared::PreparedBlock;
-use super::{IdCheckpoint, IdIndex};
+use super::checkpoint::IdCheckpoint;
+use super::entry::{IdEntry, IdHash};
+use super::greatest_ids::GreatestIds;
+use super::merge::{BASE_TIER, DELTA_TIER, SweepPolicy};
+use super::page_file::PageFile;
+use super::page_store::decode_keys;
+use super::spill::{BUFFER_BYTES, Spill};
 use crate::error::Result;
-use crate::index::{IndexContext, KeyHasher, Run, RunSet, remove_runs};
-use crate::layout::get_run_names;
+use crate::index::{IndexContext, KeyHasher, Run, RunOutput, Shard};
 use crate::options::StoreOptions;
+use crate::worker::map_in_parallel;
 
-pub(crate) fn get_id_log(ledger: &Ledger, log: IdLogKind) -> &IdLog {
-    match log {
-        IdLogKind::Window => ledger.id_log(),
-        IdLogKind::Permanent => ledger.permanent_log(),
-    }
+/// The entries whose hashes share these high bits are sorted at once: 47 MB at 1.5 billion ids.
+const PARTITION_BIT_COUNT: u8 = 8;
+
+const FILE_TABLE_STEP: usize = 256;
+
+/// A full page has at least this many records.
+const MIN_PAGE_RECORD_COUNT: u64 = 48;
+
+pub(super) struct Rebuild<'a> {
+    context: &'a IndexContext,
+    options: &'a StoreOptions,
+    policy: SweepPolicy,
+    hasher: KeyHasher,
+    ledger: &'a Ledger,
+    files: &'a [PageFile],
+    open_page_number: u64,
+    /// The pages of `files`. An entry is the low 32 bits of its hash and an index into them.
+    page_count: u64,
+    /// For each file, the index of its first page.
+    first_indexes: Vec<u64>,
+    /// For every `FILE_TABLE_STEP`th page, the index of its file.
+    file_table: Vec<usize>,
 }
 
-impl IdIndex {
-    /// A checkpoint without runs may come from another owner. So its pages are checked against
-    /// the digests in `ledger`, and the index gets a new hash secret. Removes the files of `log` that
-    /// neither `checkpoint` nor `ledger` lists.
-    pub fn open(
-        mut context: IndexContext,
-        log: IdLogKind,
-        options: &StoreOptions,
-        mut checkpoint: IdCheckpoint,
-        ledger: &Ledger,
-    ) -> Result<Self> {
-        context.directory = context.directory.with_run_names(get_run_names(log));
-        let directory = context.directory.clone();
-        let mut unlisted_numbers = directory.list_numbers(get_run_names(log))?;
-        unlisted_numbers.retain(|number| checkpoint.runs.iter().all(|run| run.number != *number));
-        remove_runs(&directory, &unlisted_numbers)?;
-        let id_log = get_id_log(ledger, log);
-        let pages = PageStore::open(&directory, log, id_log)?;
-        let is_new = checkpoint.runs.is_empty();
-        if is_new {
-            for file in pages.files() {
-                options.check_cancellation()?;
-                file.verify_digest()?;
-            }
-            checkpoint = IdCheckpoint {
-                hash_secret: options.seed,
-                ..IdCheckpoint::default()
-            };
+impl<'a> Rebuild<'a> {
+    pub fn new(
+        context: &'a IndexContext,
+        options: &'a StoreOptions,
+        ledger: &'a Ledger,
+        files: &'a [PageFile],
+        open_page_number: u64,
+    ) -> Self {
+        let (mut first_indexes, mut page_count) = (Vec::new(), 0);
+        for file in files {
+            first_indexes.push(page_count);
+            page_count += file.pages.end - file.pages.start;
         }
-        let first_number = checkpoint.indexed_page_count.min(id_log.open_page_number());
-        let mut index = Self {
-            hash_secret: checkpoint.hash_secret,
-            hasher: KeyHasher::new(checkpoint.hash_secret),
-            pages,
-            active: Memtable::new(first_number),
-            frozen: None,
-            spare: None,
-            memtable_record_count: options.id_memtable_record_count,
-            prepared: PreparedBlock::default(),
-            lookahead: Lookahead::start(context.uses_threads)?,
-            run_set: RunSet::open(
-                context,
-                options.id_filter_bytes,
-                &checkpoint.runs,
-                Run::open,
-            )?,
-            greatest_ids: checkpoint.greatest_ids,
-            last_lookup: None,
+        let find_file = |page_index| first_indexes.partition_point(|it| *it <= page_index) - 1;
+        let sampled_indexes = (0..page_count).step_by(FILE_TABLE_STEP);
+        Self {
+            context,
+            options,
+            policy: SweepPolicy::new(options),
+            hasher: KeyHasher::new(options.seed),
+            file_table: sampled_indexes.map(find_file).collect(),
+            ledger,
+            files,
+            open_page_number,
+            page_count,
+            first_indexes,
+        }
+    }
+
+    /// Returns the runs of all complete pages and their checkpoint, or no run if a memtable can hold
+    /// the pages. It checks the digest of each file.
+    pub fn build_index(&self) -> Result<(Vec<Run>, IdCheckpoint)> {
+        let open_number = self.open_page_number;
+        let mut checkpoint = IdCheckpoint {
+            hash_secret: self.options.seed,
+            indexed_page_count: self.files.first().map_or(open_number, |it| it.pages.start),
+            ..IdCheckpoint::default()
         };
-        let index_page = |number, page: &[u8], index: &mut Self| {
-            options.check_cancellation()?;
-            // After a normal restart the pages fit in one memtable, and opening writes nothing.
-            if (is_new && index.is_memtable_due(number)) || !index.active.can_address_page(number) {
-                index.write_memtable(number)?;
-                if is_new {
-                    // No checkpoint lists these runs, and a large rebuild replaces many.
-                    remove_runs(&directory, &index.run_set.take_obsolete_numbers())?;
+        // A memtable must address the removed pages between two files too.
+        let spanned_page_count = open_number - checkpoint.indexed_page_count;
+        if spanned_page_count * MIN_PAGE_RECORD_COUNT <= self.options.id_memtable_record_count {
+            (self.files.iter()).try_for_each(|file| file.verify_digest())?;
+            return Ok((Vec::new(), checkpoint));
+        }
+        let (runs, greatest_ids) = self.build_runs()?;
+        checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
+        checkpoint.indexed_page_count = open_number;
+        checkpoint.greatest_ids = greatest_ids;
+        Ok((runs, checkpoint))
+    }
+
+    fn build_runs(&self) -> Result<(Vec<Run>, GreatestIds)> {
+        let bit_count = self.policy.select_bit_count(&[]);
+        let uses_threads = self.options.uses_threads;
+        let create_spill = |shard| Spill::create(&self.context.directory, shard);
+        let spills = Shard::list_all(bit_count).map(create_spill);
+        let spills = spills.collect::<Result<Vec<_>>>()?;
+        tracing::info!(page_count = self.page_count, "building an id index");
+        let greatest_ids = Mutex::new(GreatestIds::default());
+        map_in_parallel(uses_threads, (0..self.files.len()).collect(), |index| {
+            let file_ids = self.spill_file(index, &spills)?;
+            greatest_ids.lock().include_all(&file_ids);
+            Ok(())
+        })?;
+        let shards = Shard::list_all(bit_count).zip(spills).collect();
+        let runs = map_in_parallel(uses_threads, shards, |(shard, spill)| {
+            self.options.check_cancellation()?;
+            self.write_shard(shard, &spill)
+        })?;
+        Ok((runs.concat(), greatest_ids.into_inner()))
+    }
+
+    fn spill_file(&self, file_index: usize, spills: &[Spill]) -> Result<GreatestIds> {
+        let file = &self.files[file_index];
+        let mut buffers = vec![Vec::new(); 1 << PARTITION_BIT_COUNT];
+        let flush_buffer = |partition: usize, buffer: &mut Vec<u8>| {
+            let spill = &spills[(partition * spills.len()) >> PARTITION_BIT_COUNT];
+            let result = spill.append_entries(partition, buffer);
+            buffer.clear();
+            result
+        };
+        let mut greatest_ids = GreatestIds::default();
+        file.read_verified_pages(|number, page| {
+            self.options.check_cancellation()?;
+            let page_index = self.first_indexes[file_index] + (number - file.pages.start);
+            let page_index = u32::try_from(page_index).map_err(|_| file.report_damage(number))?;
+            for key in decode_keys(page, self.ledger).ok_or_else(|| file.report_damage(number))? {
+                greatest_ids.include_key(&key);
+                let hash = IdHash::compute(&self.hasher, &key).to_high_bits();
+                let partition = Shard::select_index(hash, PARTITION_BIT_COUNT);
+                let entry = (hash << PARTITION_BIT_COUNT) | u64::from(page_index);
+                let buffer = &mut buffers[partition];
+                buffer.extend_from_slice(&entry.to_le_bytes());
+                if buffer.len() >= BUFFER_BYTES {
+                    flush_buffer(partition, buffer)?;
                 }
             }
-            index.index_page(number, page, ledger)
-        };
-        for file in index.pages.files().to_vec() {
-            let numbers = file.pages.start.max(first_number)..file.pages.end;
-            file.read_pages(numbers, |number, page| index_page(number, page, &mut index))?;
-        }
-        index_page(id_log.open_page_number(), id_log.open_page(), &mut index)?;
-        Ok(index)
-    }
-
-    fn index_page(&mut self, number: u64, page: &[u8], ledger: &Ledger) -> Result<()> {
-        for (key, _) in self.pages.decode_page(number, page)? {
-            if key.payer != dimora_ledger::NO_BANK
-                && ledger.directory().get_bank(key.payer).is_none()
-            {
-                return Err(self.pages.report_damage(number));
+            Ok(())
+        })?;
+        for (partition, buffer) in buffers.iter_mut().enumerate() {
+            if !buffer.is_empty() {
+                flush_buffer(partition, buffer)?;
             }
-            self.add_entry(&key, number);
         }
-        Ok(())
+        Ok(greatest_ids)
     }
 
-    /// Turns the memtable into a run, and starts one at `next_page_number`.
-    fn write_memtable(&mut self, next_page_number: u64) -> Result<()> {
-        let successor = self.active.create_successor(next_page_number, None);
-        let memtable = std::mem::replace(&mut self.active, successor);
-        let run = memtable.write_run(&self.run_set.allocate_output(), next_page_number)?;
-        self.run_set.finish_flush(Some(run));
-        self.advance_merges()
+    /// The newest pages form the delta. Its size differs by shard as it does after many sweeps, so
+    /// that the bases do not all become due at once.
+    fn write_shard(&self, shard: Shard, spill: &Spill) -> Result<Vec<Run>> {
+        let phase = u64::from(shard.index / 8 % 16);
+        let entry_count = spill.estimate_entry_count();
+        let delta_count = self.policy.get_max_delta_count(shard, entry_count / 2) * phase / 16;
+        let delta_page_count = self.page_count * delta_count / entry_count;
+        let base_page_count = self.page_count - delta_page_count;
+        let mut outputs = Vec::new();
+        for (tier, page_count) in [(BASE_TIER, base_page_count), (DELTA_TIER, delta_page_count)] {
+            if page_count > 0 {
+                let output = RunOutput::allocate(self.context, u64::MAX);
+                let writer =
+                    output.create_writer(shard, entry_count * page_count / self.page_count);
+                outputs.push((tier, writer?, output));
+            }
+        }
+        let (first_hash, last_hash) = shard.get_hashes().into_inner();
+        let select_partition = |hash| Shard::select_index(hash, PARTITION_BIT_COUNT);
+        for partition in select_partition(first_hash)..=select_partition(last_hash) {
+            let mut entries = spill.read_sorted_entries(partition)?;
+            entries.dedup();
+            for entry in entries {
+                let page_index = u64::from(entry as u32);
+                let high_bits = (partition as u64).rotate_right(PARTITION_BIT_COUNT.into());
+                let entry = IdEntry {
+                    hash: IdHash::from_high_bits(high_bits | (entry >> PARTITION_BIT_COUNT)),
+                    page_number: self.get_page_number(page_index),
+                };
+                entry.write_to_run(&mut outputs[usize::from(page_index >= base_page_count)].1)?;
+            }
+        }
+        let retain_until = self.open_page_number;
+        (outputs.into_iter())
+            .map(|(tier, writer, output)| output.finish_run(writer, tier, retain_until))
+            .collect()
+    }
+
+    #[inline]
+    fn get_page_number(&self, page_index: u64) -> u64 {
+        let mut index = self.file_table[page_index as usize / FILE_TABLE_STEP];
+        while (self.first_indexes.get(index + 1)).is_some_and(|it| *it <= page_index) {
+            index += 1;
+        }
+        self.files[index].pages.start + (page_index - self.first_indexes[index])
     }
 }

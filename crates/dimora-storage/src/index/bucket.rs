@@ -7,16 +7,18 @@
 //! The high bits of a hash select the bucket, and its low 36 bits one bit in each filter word. At
 //! 24 keys per bucket, about 0.16% of the absent keys pass the filter.
 
+use super::shard::Shard;
 use crate::error::Result;
 use crate::record::RecordFile;
 
 pub(super) const BUCKET_BYTES: usize = 64;
 const CHECKSUM_OFFSET: usize = 60;
 const MEAN_BUCKET_ENTRY_COUNT: u64 = 24;
+/// A shard's run has another filter, so a bucket of ids can be most of a disk block.
+const MEAN_SHARD_BUCKET_ENTRY_COUNT: u64 = 256;
 
 #[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-pub(super) struct Bucket {
+pub(crate) struct Bucket {
     filter: [u64; 6],
     /// Of the record that holds the bucket's entries.
     pub data_offset: u64,
@@ -24,13 +26,12 @@ pub(super) struct Bucket {
     pub data_length: u32,
 }
 
-pub(super) fn compute_bucket_count(entry_count: u64) -> u64 {
-    entry_count.div_ceil(MEAN_BUCKET_ENTRY_COUNT).max(1)
-}
-
-/// Never decreases as `hash` increases, so a sorted stream fills the buckets in order.
-pub(super) fn select_bucket(hash: u64, bucket_count: u64) -> u64 {
-    ((u128::from(hash) * u128::from(bucket_count)) >> 64) as u64
+pub(super) fn compute_bucket_count(shard: Shard, entry_count: u64) -> u64 {
+    let mean_count = match shard.is_whole() {
+        true => MEAN_BUCKET_ENTRY_COUNT,
+        false => MEAN_SHARD_BUCKET_ENTRY_COUNT,
+    };
+    entry_count.div_ceil(mean_count).max(1)
 }
 
 /// The filter bits of one hash.
@@ -53,7 +54,7 @@ impl Bucket {
             .for_each(|(word, bit)| *word |= bit);
     }
 
-    /// Has no data-dependent branch, so that the cache misses of several runs overlap.
+    #[inline]
     pub fn may_contain(&self, mask: &FilterMask) -> bool {
         self.filter
             .iter()
@@ -83,12 +84,17 @@ impl Bucket {
         if checksum != file.compute_checksum(offset, covered).to_le_bytes() {
             return Err(file.report_damage(offset));
         }
+        Ok(Self::decode_verified(bytes))
+    }
+
+    /// `bytes` must have passed [`Self::decode`].
+    #[inline]
+    pub fn decode_verified(bytes: &[u8; BUCKET_BYTES]) -> Self {
         let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
-        let filter = std::array::from_fn(get_word);
-        Ok(Self {
-            filter,
+        Self {
+            filter: std::array::from_fn(get_word),
             data_offset: get_word(6),
             data_length: get_word(7) as u32,
-        })
+        }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::memtable::Memtable;
 use super::run::Run;
 use super::run_set::RunFlush;
+use super::shard::Shard;
 use crate::error::Result;
 
 pub(crate) struct IndexFlush {
@@ -19,7 +20,7 @@ impl IndexFlush {
         if entry_count == 0 {
             return Ok(None);
         }
-        let mut writer = output.create_writer(entry_count)?;
+        let mut writer = output.create_writer(Shard::default(), entry_count)?;
         let mut entries = self.memtable.sort_entries();
         entries.try_for_each(|(hash, entry)| writer.add_entry(hash, entry.bytes))?;
         let run = output.finish_run(writer, 0, self.memtable.retain_until)?;

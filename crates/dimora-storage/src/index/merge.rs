@@ -1,166 +1,175 @@
-//! Merges adjacent runs of one tier, so that the number of runs grows with the logarithm of the
-//! number of entries. Merged runs are adjacent in time too, so each expires as a whole.
+//! Merges runs of any entry format into one run, for one shard or for all hashes.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
-
-use super::IndexPolicy;
-use super::entry::{Entry, KeyHasher};
-use super::run::Run;
-use super::run_set::{MergeJob, RunSet};
+use super::run::{READ_BUCKET_COUNT, Run};
+use super::run_output::RunOutput;
+use super::run_set::RunSet;
+use super::shard::Shard;
 use crate::error::{Result, StorageError};
 
-/// More inputs rewrite an entry less often, and leave a lookup more runs to probe.
-const MERGE_INPUT_COUNT: usize = 8;
+/// What a merge must know about the entries of an index.
+pub(crate) trait EntryFormat: Send + 'static {
+    /// Of the entries that share this many first bytes, only the newest is kept.
+    const KEY_BYTES: usize;
 
-/// Runs of this tier hold 4,096 checkpoints. They are not merged, which bounds a merge's time.
-const MAX_TIER: u8 = 4;
+    /// Returns the hash and the length of the entry at the start of `bytes`.
+    fn parse_entry(&self, bytes: &[u8]) -> Option<(u64, usize)>;
 
-/// Returns the indexes of the oldest `input_count` adjacent idle runs of one tier that pass
-/// `is_allowed`, in the lowest tier that has any.
-pub(crate) fn select_tier_inputs(
-    run_set: &RunSet,
-    input_count: usize,
-    is_allowed: impl Fn(&[Run]) -> bool,
-) -> Option<Range<usize>> {
-    let is_due = |group: &[Run]| {
-        let is_input =
-            |run: &Run| run.descriptor.tier == group[0].descriptor.tier && !run_set.is_busy(run);
-        group.iter().all(is_input) && is_allowed(group)
-    };
-    let groups = run_set.runs().windows(input_count).enumerate();
-    let (start, _) = groups
-        .filter(|(_, group)| is_due(group))
-        .min_by_key(|(_, group)| group[0].descriptor.tier)?;
-    Some(start..start + input_count)
+    fn is_retained(&self, _entry: &[u8]) -> bool {
+        true
+    }
+
+    /// Returns `error` unless the merge goes on without the entries of `run` that it could not read.
+    fn handle_read_error(&self, _run: &Run, error: StorageError) -> Result<()> {
+        Err(error)
+    }
 }
 
-/// What the reads of one index have met.
-#[derive(Default)]
-pub(super) struct MergeDamage {
-    /// The greatest `retain_until` of the damaged runs, or 0.
-    pub lost_until: u64,
-    /// The files of the runs that the device could not read, which no merge takes. They are no loss.
-    pub unreadable_names: BTreeSet<String>,
-}
-
-pub(super) fn select_inputs(
-    run_set: &RunSet,
-    policy: &IndexPolicy,
-    damage: &MergeDamage,
-) -> Option<Range<usize>> {
-    select_tier_inputs(run_set, MERGE_INPUT_COUNT, |group| {
-        let (oldest, newest) = (group[0].descriptor, group[MERGE_INPUT_COUNT - 1].descriptor);
-        let is_unreadable = |run: &Run| damage.unreadable_names.contains(&run.file.name);
-        oldest.tier < MAX_TIER
-            && !group.iter().any(is_unreadable)
-            && newest.retain_until.saturating_sub(oldest.retain_until) <= policy.max_merged_span
-    })
-}
-
-pub(super) struct Merge<'a> {
-    pub job: &'a MergeJob,
-    pub hasher: KeyHasher,
-    pub policy: IndexPolicy,
-    pub damage: &'a Mutex<MergeDamage>,
+pub(crate) struct MergePlan {
+    /// Oldest first. The output replaces those that have its shard, and the others stay.
+    pub inputs: Vec<Run>,
+    pub shard: Shard,
+    pub tier: u8,
+    pub retain_until: u64,
 }
 
 /// Reads one run in order.
 struct Cursor<'a> {
     run: &'a Run,
-    next_bucket_index: u64,
-    entries: Vec<u8>,
-    /// The current entry is `entries[start..end]`.
-    start: usize,
-    end: usize,
+    unread_buckets: Range<u64>,
+    bytes: Vec<u8>,
+    /// The hash of each entry, and its range in `bytes`.
+    entries: Vec<(u64, Range<u32>)>,
+    merged_count: usize,
 }
 
-impl Merge<'_> {
-    pub fn write_output(&self) -> Result<Run> {
-        let mut writer = self.job.create_writer()?;
-        let (mut cursors, mut hashes) = (Vec::new(), Vec::new());
-        for run in self.job.inputs.iter().rev() {
-            let mut cursor = Cursor {
-                run,
-                next_bucket_index: 0,
-                entries: Vec::new(),
-                start: 0,
-                end: 0,
+impl MergePlan {
+    /// Plans the merge of the oldest `input_count` adjacent idle runs of one tier that pass
+    /// `is_allowed`, in the lowest tier that has any. So the number of runs grows with the logarithm
+    /// of the number of entries, and each run expires as a whole.
+    pub fn select_tier(
+        run_set: &RunSet,
+        input_count: usize,
+        is_allowed: impl Fn(&[Run]) -> bool,
+    ) -> Option<Self> {
+        let is_due = |group: &&[Run]| {
+            let is_input = |run: &Run| {
+                run.descriptor.shard.is_whole()
+                    && run.descriptor.tier == group[0].descriptor.tier
+                    && !run_set.is_busy(run)
             };
-            if let Some(hash) = self.advance_cursor(&mut cursor)? {
-                cursors.push(cursor);
-                hashes.push(hash);
-            }
-        }
-        let mut previous = None;
-        while let Some(index) = select_cursor(&cursors, &hashes) {
-            let entry = cursors[index].get_entry();
-            let key = entry.first_chunk::<20>().copied();
-            if std::mem::replace(&mut previous, key) != key {
-                writer.add_entry(hashes[index], entry)?;
-            }
-            match self.advance_cursor(&mut cursors[index])? {
-                Some(hash) => hashes[index] = hash,
-                None => drop((cursors.remove(index), hashes.remove(index))),
-            }
-        }
-        let tier = self.job.inputs[0].descriptor.tier + 1;
-        self.job.finish_run(writer, tier)
+            group.iter().all(is_input) && is_allowed(group)
+        };
+        let groups = run_set.runs().windows(input_count).filter(is_due);
+        let inputs = groups.min_by_key(|group| group[0].descriptor.tier)?;
+        Some(Self {
+            inputs: inputs.to_vec(),
+            shard: Shard::default(),
+            tier: inputs[0].descriptor.tier.saturating_add(1),
+            retain_until: inputs.iter().map(|run| run.descriptor.retain_until).max()?,
+        })
     }
 
-    /// Moves to the next entry and returns its hash.
-    fn advance_cursor(&self, cursor: &mut Cursor<'_>) -> Result<Option<u64>> {
+    pub(super) fn list_replaced_numbers(&self) -> Vec<u64> {
+        let descriptors = self.inputs.iter().map(|run| run.descriptor);
+        let replaced = descriptors.filter(|it| it.shard == self.shard);
+        replaced.map(|it| it.number).collect()
+    }
+
+    pub(super) fn write_output<F: EntryFormat>(
+        &self,
+        format: &F,
+        output: &RunOutput,
+        is_cancelled: &AtomicBool,
+    ) -> Result<Run> {
+        let entry_counts = self.inputs.iter().map(|run| run.count_entries(self.shard));
+        let mut writer = output.create_writer(self.shard, entry_counts.sum())?;
+        let inputs = self.inputs.iter().rev();
+        let mut cursors: Vec<_> = inputs.map(|run| Cursor::new(run, self.shard)).collect();
         loop {
-            if let Some(entry) = Entry::parse(&cursor.entries[cursor.end..]) {
-                (cursor.start, cursor.end) = (cursor.end, cursor.end + entry.bytes.len());
-                return Ok(Some(self.hasher.hash_key(entry.key)));
+            if is_cancelled.load(Ordering::Relaxed) {
+                return Err(StorageError::Stopped);
             }
-            if cursor.next_bucket_index >= cursor.run.descriptor.bucket_count {
-                return Ok(None);
+            for cursor in &mut cursors {
+                if let Err(error) = cursor.refill_entries(format, self.shard) {
+                    return output.discard_run().and(Err(error));
+                }
             }
-            cursor.entries.clear();
-            cursor.end = 0;
-            let (index, entries) = (&mut cursor.next_bucket_index, &mut cursor.entries);
-            let result = self.job.read_entries(cursor.run, index, entries);
-            result.or_else(|error| self.handle_read_error(cursor.run, error))?;
+            cursors.retain(|cursor| cursor.merged_count < cursor.entries.len());
+            // No cursor has an unread entry up to the least of the last hashes.
+            let last_entries = cursors.iter().filter_map(|cursor| cursor.entries.last());
+            let Some(last_hash) = last_entries.map(|entry| entry.0).min() else {
+                return output.finish_run(writer, self.tier, self.retain_until);
+            };
+            let mut merged = Vec::new();
+            for cursor in &mut cursors {
+                cursor.take_entries(last_hash, &mut merged);
+            }
+            // The stable sort only merges the sorted slices, and keeps the newest run's entry first.
+            merged.sort_by(|left, right| {
+                let compare_keys = || left.1[..F::KEY_BYTES].cmp(&right.1[..F::KEY_BYTES]);
+                left.0.cmp(&right.0).then_with(compare_keys)
+            });
+            merged.dedup_by(|older, newer| {
+                older.0 == newer.0 && older.1[..F::KEY_BYTES] == newer.1[..F::KEY_BYTES]
+            });
+            for (hash, entry) in merged {
+                writer.add_entry(hash, entry)?;
+            }
         }
-    }
-
-    /// Returns the error unless the merge goes on without the damaged entries of `run`.
-    fn handle_read_error(&self, run: &Run, error: StorageError) -> Result<()> {
-        if !self.policy.tolerates_loss || !error.is_damage() {
-            return Err(error);
-        }
-        tracing::warn!(%error, "stored data is damaged");
-        let mut damage = self.damage.lock();
-        if !error.is_unreadable() {
-            damage.lost_until = damage.lost_until.max(run.descriptor.retain_until);
-            return Ok(());
-        }
-        damage.unreadable_names.insert(run.file.name.clone());
-        drop(damage);
-        self.job.output.discard_run().and(Err(error))
     }
 }
 
-impl Cursor<'_> {
-    fn get_entry(&self) -> &[u8] {
-        &self.entries[self.start..self.end]
+impl<'a> Cursor<'a> {
+    fn new(run: &'a Run, shard: Shard) -> Self {
+        let (first_hash, last_hash) = shard.get_hashes().into_inner();
+        let select_bucket = |hash| run.descriptor.select_bucket(hash);
+        Self {
+            run,
+            unread_buckets: select_bucket(first_hash)..select_bucket(last_hash) + 1,
+            bytes: Vec::new(),
+            entries: Vec::new(),
+            merged_count: 0,
+        }
     }
-}
 
-/// Returns the cursor with the least hash and key. Of equal keys the newest run's comes first.
-fn select_cursor(cursors: &[Cursor<'_>], hashes: &[u64]) -> Option<usize> {
-    let least = hashes.iter().min()?;
-    let matches = hashes.iter().enumerate();
-    let mask = matches.fold(0u32, |mask, (index, hash)| {
-        mask | (u32::from(hash == least) << index)
-    });
-    if mask.is_power_of_two() {
-        return Some(mask.trailing_zeros() as usize);
+    /// Reads on until there is an unmerged entry or the shard ends.
+    fn refill_entries(&mut self, format: &impl EntryFormat, shard: Shard) -> Result<()> {
+        let hashes = shard.get_hashes();
+        while self.merged_count == self.entries.len() && !self.unread_buckets.is_empty() {
+            self.bytes.clear();
+            self.entries.clear();
+            self.merged_count = 0;
+            let first_index = self.unread_buckets.start;
+            self.unread_buckets.start += READ_BUCKET_COUNT;
+            let result = self.run.read_entries(first_index, &mut self.bytes);
+            result.or_else(|error| format.handle_read_error(self.run, error))?;
+            let mut start = 0;
+            while let Some((hash, length)) = format.parse_entry(&self.bytes[start..]) {
+                let end = start + length;
+                if hashes.contains(&hash) && format.is_retained(&self.bytes[start..end]) {
+                    self.entries.push((hash, start as u32..end as u32));
+                }
+                start = end;
+            }
+        }
+        Ok(())
     }
-    let ties = (0..hashes.len()).filter(|&index| hashes[index] == *least);
-    ties.min_by_key(|&index| cursors[index].get_entry().first_chunk::<20>())
+
+    /// Appends the unmerged entries up to `last_hash` to `merged`.
+    fn take_entries<'b>(&'b mut self, last_hash: u64, merged: &mut Vec<(u64, &'b [u8])>) {
+        let rest = &self.entries[self.merged_count..];
+        // The first test ends the merge even if a run is not sorted.
+        let count = match rest.last() {
+            Some(last) if last.0 == last_hash => rest.len(),
+            _ => rest.partition_point(|entry| entry.0 <= last_hash),
+        };
+        self.merged_count += count;
+        let bytes = &self.bytes;
+        let entries = rest[..count].iter();
+        merged
+            .extend(entries.map(|(hash, at)| (*hash, &bytes[at.start as usize..at.end as usize])));
+    }
 }

@@ -1,36 +1,44 @@
-//! A key-value index for point lookups: a memtable in front of immutable runs.
+//! The runs and merges of all indexes, and a key-value index on them: a memtable in front of immutable runs.
 //!
 //! The index has no log of its own. Replay restores the memtable, so the index always matches the
 //! ledger. An entry is read from disk only under a checksum: damage is an error, never an absent
-//! key. The id index has a smaller entry and a memtable of its own, and shares the runs' code.
+//! key. The id index has its own entry format, memtable and merge policy.
 //!
 //! `journal/id-index.md` has the measurements against a general-purpose engine.
 
 mod bucket;
 mod entry;
+mod filter_lookup;
 mod flush;
+mod key_value_merge;
+mod mapping;
 mod memtable;
 mod merge;
+mod ribbon;
 mod run;
+mod run_output;
 mod run_set;
 mod run_writer;
+mod shard;
+mod summary;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 pub(crate) use bucket::FilterMask;
 use entry::Entry;
 pub(crate) use entry::{Key, KeyHasher};
+pub(crate) use filter_lookup::FilterLookup;
 pub(crate) use flush::IndexFlush;
+use key_value_merge::{KeyValueFormat, MergeDamage, plan_merge};
 use memtable::Memtable;
-pub(crate) use merge::select_tier_inputs;
-use merge::{Merge, MergeDamage, select_inputs};
+pub(crate) use merge::{EntryFormat, MergePlan};
 use parking_lot::Mutex;
 pub(crate) use run::{Run, RunDescriptor, remove_runs};
-pub(crate) use run_set::{MergeJob, RunFlush, RunOutput, RunSet};
+pub(crate) use run_output::{IndexContext, RunOutput};
+pub(crate) use run_set::{RunFlush, RunSet};
 pub(crate) use run_writer::RunWriter;
+pub(crate) use shard::{MAX_SHARD_BIT_COUNT, Shard};
 
-use crate::directory::DataDirectory;
 use crate::error::Result;
 
 #[derive(Clone, Copy)]
@@ -42,14 +50,6 @@ pub(crate) struct IndexPolicy {
     /// If set, a merge drops damaged entries instead of failing, which the owner must record. A run
     /// that the device cannot read stays as it is, since the error may pass.
     pub tolerates_loss: bool,
-}
-
-/// What the indexes of one data directory share.
-#[derive(Clone)]
-pub(crate) struct IndexContext {
-    pub directory: DataDirectory,
-    pub next_run_number: Arc<AtomicU64>,
-    pub uses_threads: bool,
 }
 
 pub(crate) struct Index {
@@ -157,24 +157,21 @@ impl Index {
 
     pub fn finish_flush(&mut self, run: Option<Run>) {
         self.frozen = None;
-        self.run_set.finish_flush(run);
+        if let Some(run) = run {
+            self.run_set.add_run(run);
+        }
     }
 
     /// Installs the finished merges and starts those that are due.
     pub fn advance_merges(&mut self) -> Result<()> {
-        let (hasher, policy) = (self.hasher, self.policy);
+        let policy = self.policy;
         let result = self.run_set.advance_merges(|run_set| {
-            let damage = self.damage.clone();
-            let merge = move |job: &MergeJob| {
-                Merge {
-                    job,
-                    hasher,
-                    policy,
-                    damage: &damage,
-                }
-                .write_output()
+            let plan = plan_merge(run_set, policy.max_merged_span, &self.damage.lock())?;
+            let format = KeyValueFormat {
+                hasher: self.hasher,
+                damage: policy.tolerates_loss.then(|| self.damage.clone()),
             };
-            Some((select_inputs(run_set, &policy, &self.damage.lock())?, merge))
+            Some((plan, format))
         });
         match result {
             Err(error) if error.is_unreadable() && policy.tolerates_loss => Ok(()),
@@ -185,8 +182,8 @@ impl Index {
 
 fn search_runs(runs: &[Run], hash: u64, key: &Key) -> Result<Option<Vec<u8>>> {
     let mask = FilterMask::new(hash);
-    for run in runs.iter().rev() {
-        let entries = run.read_candidates(hash, &mask)?;
+    for run in runs.iter().rev().filter(|run| run.may_contain(hash, &mask)) {
+        let entries = run.read_candidates(hash)?;
         let mut rest = &entries[..];
         while let Some(entry) = Entry::parse(rest) {
             if entry.key == key {

@@ -1,18 +1,23 @@
 //! A run: an immutable file of entries, sorted by hash.
 //!
 //! ```text
-//! run = file header | padding to 64 bytes | bucket... | one record per non-empty bucket
+//! run = file header | offset of the summary u64 | bucket... | one record per non-empty bucket | summary
 //! ```
 //!
-//! A lookup of an absent key reads one bucket, from memory or from the file. A lookup of a present
-//! key reads one record as well.
+//! A run has all hashes or those of one shard, and only the second kind has a summary. A lookup of an
+//! absent key tests one filter: the summary's, or a bucket's from memory or from the file. A lookup of
+//! a present key reads one record as well.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::bucket::{BUCKET_BYTES, Bucket, FilterMask, select_bucket};
+use super::bucket::{BUCKET_BYTES, Bucket, FilterMask};
+use super::filter_lookup::FilterLookup;
+use super::mapping::Mapping;
+use super::shard::Shard;
+use super::summary::Summary;
 use crate::directory::DataDirectory;
 use crate::error::{IoContext, Result, StorageError};
 use crate::record::RecordFile;
@@ -33,14 +38,36 @@ pub(crate) struct RunDescriptor {
     pub tier: u8,
     /// The greatest among the entries. The run is dropped as a whole after it.
     pub retain_until: u64,
+    /// Only the id index has shards, and its checkpoint stores them.
+    #[borsh(skip)]
+    pub shard: Shard,
+}
+
+impl RunDescriptor {
+    /// The size of the buckets.
+    pub(super) fn filter_bytes(&self) -> u64 {
+        self.bucket_count.saturating_mul(BUCKET_BYTES as u64)
+    }
+
+    /// Never decreases as `hash` increases within the shard, so a sorted stream fills the buckets in order.
+    #[inline]
+    pub(super) fn select_bucket(&self, hash: u64) -> u64 {
+        ((u128::from(hash << self.shard.bit_count) * u128::from(self.bucket_count)) >> 64) as u64
+    }
+}
+
+#[derive(Clone)]
+pub(super) enum Filter {
+    OnDisk,
+    Buckets(Arc<Mapping>),
+    Summary(Arc<Summary>),
 }
 
 #[derive(Clone)]
 pub(crate) struct Run {
     pub descriptor: RunDescriptor,
     pub file: RecordFile,
-    /// All buckets, if they are held in memory.
-    pub(super) buckets: Option<Arc<[Bucket]>>,
+    pub(super) filter: Filter,
 }
 
 pub(super) fn get_bucket_offset(index: u64) -> u64 {
@@ -78,7 +105,8 @@ impl Run {
     fn from_file(file: RecordFile, descriptor: RunDescriptor) -> Result<Self> {
         let has_valid_counts = (1..=descriptor.size_bytes / BUCKET_BYTES as u64)
             .contains(&descriptor.bucket_count)
-            && descriptor.entry_count <= descriptor.size_bytes;
+            && descriptor.entry_count <= descriptor.size_bytes
+            && descriptor.shard.is_valid();
         if !has_valid_counts
             || file.salt != descriptor.salt
             || file.get_size()? != descriptor.size_bytes
@@ -88,64 +116,76 @@ impl Run {
         Ok(Self {
             descriptor,
             file,
-            buckets: None,
+            filter: Filter::OnDisk,
         })
     }
 
-    pub(super) fn clone_without_filter(&self) -> Self {
-        Self {
-            buckets: None,
-            ..self.clone()
+    /// Estimates the number of entries in `shard`, which the run's own shard includes.
+    pub fn count_entries(&self, shard: Shard) -> u64 {
+        self.descriptor.entry_count >> (shard.bit_count - self.descriptor.shard.bit_count)
+    }
+
+    pub(super) fn load_filter(&mut self) -> Result<()> {
+        if !self.descriptor.shard.is_whole() {
+            self.filter = Filter::Summary(Arc::new(Summary::read(&self.file, &self.descriptor)?));
+            // The process has the summary, and few lookups read anything else.
+            self.file.release_cache();
+            return Ok(());
         }
-    }
-
-    pub fn has_resident_filter(&self) -> bool {
-        self.buckets.is_some()
-    }
-
-    pub fn filter_bytes(&self) -> u64 {
-        self.descriptor.bucket_count * BUCKET_BYTES as u64
-    }
-
-    pub(super) fn load_buckets(&mut self) -> Result<()> {
-        let mut buckets = Vec::with_capacity(self.descriptor.bucket_count as usize);
-        for index in (0..self.descriptor.bucket_count).step_by(READ_BUCKET_COUNT as usize) {
-            buckets.extend(self.read_buckets(index)?);
+        let bytes = Mapping::allocate(self.descriptor.filter_bytes() as usize);
+        let mut bytes = bytes.add_context("allocate the filter of", &self.file.name)?;
+        self.file.read_at(get_bucket_offset(0), &mut bytes)?;
+        for (index, bucket) in (0..).zip(bytes.as_chunks().0) {
+            Bucket::decode(&self.file, get_bucket_offset(index), bucket)?;
         }
-        self.buckets = Some(buckets.into());
+        self.filter = Filter::Buckets(Arc::new(bytes));
         Ok(())
     }
 
-    /// Returns the entries of the bucket of `hash`, or none if its filter excludes `mask`.
-    pub fn read_candidates(&self, hash: u64, mask: &FilterMask) -> Result<Vec<u8>> {
-        let index = select_bucket(hash, self.descriptor.bucket_count);
-        let bucket = match &self.buckets {
-            Some(buckets) => &buckets[index as usize],
-            None => &self.read_bucket(index)?,
-        };
-        if !bucket.may_contain(mask) {
+    /// Returns false if a resident filter excludes `hash`, which must be in the run's shard.
+    #[inline]
+    pub fn may_contain(&self, hash: u64, mask: &FilterMask) -> bool {
+        self.prepare_lookup(hash).is_match(mask)
+    }
+
+    #[inline]
+    pub fn prepare_lookup(&self, hash: u64) -> FilterLookup<'_> {
+        let index = self.descriptor.select_bucket(hash) as usize;
+        match &self.filter {
+            Filter::OnDisk => FilterLookup::OnDisk,
+            Filter::Buckets(buckets) => FilterLookup::Bloom(&buckets.as_chunks().0[index]),
+            Filter::Summary(summary) => FilterLookup::Ribbon(summary.prepare_lookup(index, hash)),
+        }
+    }
+
+    /// Returns the entries of the bucket of `hash`, or none if its filter excludes it.
+    pub fn read_candidates(&self, hash: u64) -> Result<Vec<u8>> {
+        let Range { start, end } = self.locate_candidates(hash)?;
+        if start == end {
             return Ok(Vec::new());
         }
-        let (offset, length) = (bucket.data_offset, bucket.data_length as usize);
-        let bytes = self.file.read_bytes(offset, length)?;
-        Ok(self.parse_data(offset, &bytes)?.to_vec())
+        let bytes = self.file.read_bytes(start, (end - start) as usize)?;
+        Ok(self.parse_data(start, &bytes)?.to_vec())
     }
 
-    /// Sets `candidates[i]` unless the run surely lacks `probes[i]`. The probes do not depend on
-    /// each other, so their cache misses overlap.
-    pub fn mark_candidates(
-        &self,
-        probes: &[(u64, FilterMask)],
-        candidates: &mut [bool],
-    ) -> Result<()> {
-        for ((hash, mask), is_candidate) in probes.iter().zip(candidates) {
-            let index = select_bucket(*hash, self.descriptor.bucket_count);
-            *is_candidate |= match &self.buckets {
-                Some(buckets) => buckets[index as usize].may_contain(mask),
-                None => self.read_bucket(index)?.may_contain(mask),
-            };
-        }
+    /// Starts the disk read that [`Self::read_candidates`] needs.
+    pub fn prefetch_candidates(&self, hash: u64) -> Result<()> {
+        self.file.prefetch(self.locate_candidates(hash)?);
         Ok(())
+    }
+
+    fn locate_candidates(&self, hash: u64) -> Result<Range<u64>> {
+        let index = self.descriptor.select_bucket(hash);
+        let bucket = match &self.filter {
+            Filter::OnDisk => self.read_bucket(index)?,
+            Filter::Buckets(buckets) => {
+                Bucket::decode_verified(&buckets.as_chunks().0[index as usize])
+            }
+            Filter::Summary(summary) => return Ok(summary.get_data_range(index as usize)),
+        };
+        let is_candidate = bucket.may_contain(&FilterMask::new(hash));
+        let length = u64::from(is_candidate) * u64::from(bucket.data_length);
+        Ok(bucket.data_offset..bucket.data_offset.saturating_add(length))
     }
 
     fn read_bucket(&self, index: u64) -> Result<Bucket> {
@@ -194,7 +234,11 @@ impl Run {
     }
 
     pub fn verify_checksums(&self) -> Result<()> {
-        self.verify_buckets(0..self.descriptor.bucket_count)
+        self.verify_buckets(0..self.descriptor.bucket_count)?;
+        if !self.descriptor.shard.is_whole() {
+            Summary::read(&self.file, &self.descriptor)?;
+        }
+        Ok(())
     }
 
     pub fn verify_buckets(&self, indexes: Range<u64>) -> Result<()> {

@@ -3,26 +3,19 @@
 //! An index has no manifest of its own: the executor's checkpoint lists the runs. So a run's file
 //! is removed only after a checkpoint that does not list it.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::IndexContext;
-use super::run::{READ_BUCKET_COUNT, Run, RunDescriptor, remove_runs};
-use super::run_writer::RunWriter;
+use super::merge::{EntryFormat, MergePlan};
+use super::run::{Filter, Run, RunDescriptor, remove_runs};
+use super::run_output::{IndexContext, RunOutput, load_filter};
+use super::shard::Shard;
 use crate::directory::DataDirectory;
-use crate::error::{Result, StorageError};
-use crate::worker::{JobHandle, Worker};
+use crate::error::Result;
+use crate::worker::{JobHandle, Worker, map_in_parallel};
 
 /// With two, small merges go on during a large one.
 const MERGE_WORKER_COUNT: usize = 2;
-
-/// A run that is yet to be written.
-pub(crate) struct RunOutput {
-    context: IndexContext,
-    number: u64,
-    max_filter_bytes: u64,
-}
 
 /// The part of a checkpoint that belongs to one index.
 pub(crate) struct RunFlush {
@@ -32,86 +25,27 @@ pub(crate) struct RunFlush {
     pub obsolete_numbers: Vec<u64>,
 }
 
-pub(crate) struct MergeJob {
-    /// Adjacent, oldest first.
-    pub inputs: Vec<Run>,
-    pub output: RunOutput,
-    is_cancelled: Arc<AtomicBool>,
+struct RunningMerge {
+    replaced_numbers: Vec<u64>,
+    shard: Shard,
+    output: JobHandle<Run>,
 }
 
 struct MergeSlot {
     worker: Worker,
-    /// The numbers of the inputs, and the output.
-    running: Option<(Vec<u64>, JobHandle<Run>)>,
+    running: Option<RunningMerge>,
 }
 
 pub(crate) struct RunSet {
     context: IndexContext,
     /// The limit on the buckets held in memory. The newest runs have priority.
     max_filter_bytes: u64,
-    /// Oldest first.
+    /// Those of the shards, and then the others from the oldest to the newest.
     runs: Arc<Vec<Run>>,
     /// Runs that are no longer read, but that the last checkpoint may list.
     obsolete_numbers: Vec<u64>,
     is_cancelled: Arc<AtomicBool>,
     merge_slots: Vec<MergeSlot>,
-}
-
-/// Loads the buckets of `run`, unless they would displace most others.
-fn load_filter(mut run: Run, max_filter_bytes: u64) -> Result<Run> {
-    if run.filter_bytes() <= max_filter_bytes / 3 {
-        run.load_buckets()?;
-    }
-    Ok(run)
-}
-
-impl RunOutput {
-    pub fn directory(&self) -> &DataDirectory {
-        &self.context.directory
-    }
-
-    pub fn create_writer(&self, max_entry_count: u64) -> Result<RunWriter> {
-        RunWriter::create(&self.context.directory, self.number, max_entry_count)
-    }
-
-    /// Removes a run that will not be finished.
-    pub fn discard_run(&self) -> Result<()> {
-        let directory = &self.context.directory;
-        directory.remove_temporary_file(&directory.run_names.format_name(self.number))
-    }
-
-    /// Makes the run durable.
-    pub fn finish_run(&self, writer: RunWriter, tier: u8, retain_until: u64) -> Result<Run> {
-        let run = writer.finish(&self.context.directory, tier, retain_until)?;
-        load_filter(run, self.max_filter_bytes)
-    }
-}
-
-impl MergeJob {
-    pub fn create_writer(&self) -> Result<RunWriter> {
-        let counts = self.inputs.iter().map(|run| run.descriptor.entry_count);
-        self.output.create_writer(counts.sum())
-    }
-
-    /// Appends the entries of the buckets from `next_index` to `entries`, and advances the index.
-    pub fn read_entries(
-        &self,
-        run: &Run,
-        next_index: &mut u64,
-        entries: &mut Vec<u8>,
-    ) -> Result<()> {
-        if self.is_cancelled.load(Ordering::Relaxed) {
-            return Err(StorageError::Stopped);
-        }
-        let index = std::mem::replace(next_index, *next_index + READ_BUCKET_COUNT);
-        run.read_entries(index, entries)
-    }
-
-    pub fn finish_run(&self, writer: RunWriter, tier: u8) -> Result<Run> {
-        let limits = self.inputs.iter().map(|run| run.descriptor.retain_until);
-        self.output
-            .finish_run(writer, tier, limits.max().unwrap_or(0))
-    }
 }
 
 impl RunSet {
@@ -121,16 +55,20 @@ impl RunSet {
         descriptors: &[RunDescriptor],
         open_run: fn(&DataDirectory, RunDescriptor) -> Result<Run>,
     ) -> Result<Self> {
-        let (mut runs, mut filter_bytes) = (Vec::new(), 0);
-        for descriptor in descriptors.iter().rev() {
-            let run = open_run(&context.directory, *descriptor)?;
-            filter_bytes += run.filter_bytes();
-            runs.push(if filter_bytes <= max_filter_bytes {
-                load_filter(run, max_filter_bytes)?
-            } else {
-                run
-            });
-        }
+        let mut filter_bytes = 0u64;
+        let select_resident = |descriptor: &RunDescriptor| {
+            filter_bytes = filter_bytes.saturating_add(descriptor.filter_bytes());
+            (*descriptor, filter_bytes <= max_filter_bytes)
+        };
+        let selected = descriptors.iter().rev().map(select_resident).collect();
+        let mut runs = map_in_parallel(
+            context.uses_threads,
+            selected,
+            |(descriptor, is_resident)| {
+                let run = open_run(&context.directory, descriptor)?;
+                load_filter(run, u64::from(is_resident) * max_filter_bytes)
+            },
+        )?;
         runs.reverse();
         let start_slot = |_| {
             let worker = Worker::start("storage-merge", context.uses_threads)?;
@@ -155,23 +93,30 @@ impl RunSet {
         &self.runs
     }
 
-    pub fn max_filter_bytes(&self) -> u64 {
-        self.max_filter_bytes
+    /// Returns true if the output of a running merge replaces `run`.
+    pub fn is_busy(&self, run: &Run) -> bool {
+        let mut merges = self.list_running_merges();
+        merges.any(|merge| merge.replaced_numbers.contains(&run.descriptor.number))
     }
 
-    /// Returns true if `run` is an input of a running merge.
-    pub fn is_busy(&self, run: &Run) -> bool {
-        is_busy(&self.merge_slots, run)
+    pub fn is_merging_shard(&self) -> bool {
+        self.list_running_merges().any(|it| !it.shard.is_whole())
+    }
+
+    fn list_running_merges(&self) -> impl Iterator<Item = &RunningMerge> {
+        self.merge_slots.iter().filter_map(|it| it.running.as_ref())
+    }
+
+    /// Drops the runs that pass `is_obsolete` and are not busy.
+    pub fn drop_runs(&mut self, is_obsolete: impl Fn(&Run) -> bool) {
+        let runs = self.runs.iter();
+        let dropped = runs.filter(|run| is_obsolete(run) && !self.is_busy(run));
+        self.retire_runs(dropped.map(|run| run.descriptor.number).collect());
     }
 
     /// Drops the runs that expired before `horizon`, and returns what a checkpoint must record.
     pub fn start_flush(&mut self, horizon: u64) -> RunFlush {
-        let slots = &self.merge_slots;
-        let is_expired =
-            |run: &mut Run| run.descriptor.retain_until < horizon && !is_busy(slots, run);
-        let expired = Arc::make_mut(&mut self.runs).extract_if(.., is_expired);
-        self.obsolete_numbers
-            .extend(expired.map(|run| run.descriptor.number));
+        self.drop_runs(|run| run.descriptor.retain_until < horizon);
         RunFlush {
             output: self.allocate_output(),
             descriptors: self.runs.iter().map(|run| run.descriptor).collect(),
@@ -179,37 +124,46 @@ impl RunSet {
         }
     }
 
-    pub fn finish_flush(&mut self, run: Option<Run>) {
-        Arc::make_mut(&mut self.runs).extend(run);
-        self.limit_filters();
+    /// `run` must be the newest, or belong to a shard.
+    pub fn add_run(&mut self, run: Run) {
+        let index = usize::from(run.descriptor.shard.is_whole()) * self.runs.len();
+        self.insert_run(index, run);
     }
 
-    /// Installs the finished merges. For each idle worker, `plan_merge` may return the indexes of
-    /// runs that are not busy, and the function that merges them.
-    pub fn advance_merges<F: FnOnce(&MergeJob) -> Result<Run> + Send + 'static>(
+    /// Installs the finished merges. For each idle worker, `plan_merge` may return a merge that
+    /// replaces no busy run.
+    pub fn advance_merges<F: EntryFormat>(
         &mut self,
-        plan_merge: impl Fn(&Self) -> Option<(Range<usize>, F)>,
+        plan_merge: impl Fn(&Self) -> Option<(MergePlan, F)>,
     ) -> Result<()> {
         for index in 0..self.merge_slots.len() {
-            if let Some((input_numbers, handle)) = &self.merge_slots[index].running {
-                let Some(result) = handle.poll_result().transpose() else {
+            if let Some(merge) = &self.merge_slots[index].running {
+                let Some(result) = merge.output.poll_result().transpose() else {
                     continue;
                 };
-                let input_numbers = input_numbers.clone();
+                let replaced_numbers = merge.replaced_numbers.clone();
                 self.merge_slots[index].running = None;
-                self.install_merge(input_numbers, result?);
+                self.install_merge(replaced_numbers, result?);
             }
-            self.merge_slots[index].running = plan_merge(self).map(|(indexes, merge)| {
-                let inputs = self.runs[indexes].iter();
-                let numbers = inputs.clone().map(|run| run.descriptor.number).collect();
-                let job = MergeJob {
-                    inputs: inputs.map(Run::clone_without_filter).collect(),
-                    output: self.allocate_output(),
-                    is_cancelled: self.is_cancelled.clone(),
-                };
-                let worker = &self.merge_slots[index].worker;
-                (numbers, worker.submit(move || merge(&job)))
+            self.merge_slots[index].running = plan_merge(self).map(|(plan, format)| {
+                let (output, is_cancelled) = (self.allocate_output(), self.is_cancelled.clone());
+                RunningMerge {
+                    replaced_numbers: plan.list_replaced_numbers(),
+                    shard: plan.shard,
+                    output: (self.merge_slots[index].worker)
+                        .submit(move || plan.write_output(&format, &output, &is_cancelled)),
+                }
             });
+        }
+        Ok(())
+    }
+
+    /// Waits for the running merge of a shard, if there is one, and installs it.
+    pub fn wait_for_shard(&mut self) -> Result<()> {
+        let mut slots = self.merge_slots.iter_mut();
+        if let Some(merge) = slots.find_map(|slot| slot.running.take_if(|it| !it.shard.is_whole()))
+        {
+            self.install_merge(merge.replaced_numbers, merge.output.wait_for_result()?);
         }
         Ok(())
     }
@@ -230,12 +184,10 @@ impl RunSet {
 
     /// Removes the files of all runs, which no checkpoint may list.
     pub fn remove_files(&mut self) -> Result<()> {
-        for slot in &mut self.merge_slots {
-            if let Some((_, job)) = slot.running.take() {
-                self.is_cancelled.store(true, Ordering::Relaxed);
-                let output = job.wait_for_result().ok();
-                (self.obsolete_numbers).extend(output.map(|run| run.descriptor.number));
-            }
+        self.is_cancelled.store(true, Ordering::Relaxed);
+        for merge in (self.merge_slots.iter_mut()).filter_map(|slot| slot.running.take()) {
+            let output = merge.output.wait_for_result().ok();
+            (self.obsolete_numbers).extend(output.map(|run| run.descriptor.number));
         }
         let mut numbers = self.take_obsolete_numbers();
         numbers.extend(self.runs.iter().map(|run| run.descriptor.number));
@@ -247,30 +199,34 @@ impl RunSet {
     }
 
     pub fn allocate_output(&self) -> RunOutput {
-        RunOutput {
-            context: self.context.clone(),
-            number: self.context.next_run_number.fetch_add(1, Ordering::Relaxed),
-            max_filter_bytes: self.max_filter_bytes,
+        RunOutput::allocate(&self.context, self.max_filter_bytes)
+    }
+
+    fn install_merge(&mut self, replaced_numbers: Vec<u64>, output: Run) {
+        let is_replaced = |run: &Run| replaced_numbers.contains(&run.descriptor.number);
+        let index = self.runs.iter().position(is_replaced).unwrap_or(0);
+        self.retire_runs(replaced_numbers);
+        self.insert_run(index, output);
+    }
+
+    fn retire_runs(&mut self, numbers: Vec<u64>) {
+        if !numbers.is_empty() {
+            Arc::make_mut(&mut self.runs).retain(|run| !numbers.contains(&run.descriptor.number));
+            self.obsolete_numbers.extend(numbers);
         }
     }
 
-    fn install_merge(&mut self, input_numbers: Vec<u64>, output: Run) {
+    fn insert_run(&mut self, index: usize, run: Run) {
         let runs = Arc::make_mut(&mut self.runs);
-        let start = runs
-            .iter()
-            .position(|run| run.descriptor.number == input_numbers[0]);
-        let start = start.expect("the inputs of a merge stay in the index");
-        runs.splice(start..start + input_numbers.len(), [output]);
-        self.obsolete_numbers.extend(input_numbers);
-        self.limit_filters();
-    }
-
-    fn limit_filters(&mut self) {
+        runs.insert(index, run);
         let mut filter_bytes = 0;
-        for run in Arc::make_mut(&mut self.runs).iter_mut().rev() {
-            filter_bytes += run.buckets.as_ref().map_or(0, |_| run.filter_bytes());
-            run.buckets
-                .take_if(|_| filter_bytes > self.max_filter_bytes);
+        for run in runs.iter_mut().rev() {
+            if let Filter::Buckets(_) = run.filter {
+                filter_bytes += run.descriptor.filter_bytes();
+                if filter_bytes > self.max_filter_bytes {
+                    run.filter = Filter::OnDisk;
+                }
+            }
         }
     }
 }
@@ -279,9 +235,4 @@ impl Drop for RunSet {
     fn drop(&mut self) {
         self.stop_merges();
     }
-}
-
-fn is_busy(slots: &[MergeSlot], run: &Run) -> bool {
-    let mut running = slots.iter().filter_map(|slot| slot.running.as_ref());
-    running.any(|(input_numbers, _)| input_numbers.contains(&run.descriptor.number))
 }

@@ -1,10 +1,12 @@
-//! Writes a run from entries in hash order, with constant memory.
+//! Writes a run from entries in hash order, and holds only its summary in memory.
 
-use super::bucket::{Bucket, FilterMask, compute_bucket_count, select_bucket};
-use super::run::{Run, RunDescriptor, get_bucket_offset};
+use super::bucket::{Bucket, FilterMask, compute_bucket_count};
+use super::run::{Filter, Run, RunDescriptor, get_bucket_offset};
+use super::shard::Shard;
+use super::summary::SummaryBuilder;
 use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::record::{RawBytes, RecordFile, RecordKind};
+use crate::record::{FILE_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -20,6 +22,7 @@ pub(crate) struct RunWriter {
     bucket_output: OutputRegion,
     data_output: OutputRegion,
     synced_offset: u64,
+    summary: Option<SummaryBuilder>,
 }
 
 /// Bytes that wait to be written at `offset`.
@@ -42,9 +45,15 @@ impl OutputRegion {
 }
 
 impl RunWriter {
-    pub fn create(directory: &DataDirectory, number: u64, max_entry_count: u64) -> Result<Self> {
+    /// `entry_count` is an estimate.
+    pub fn create(
+        directory: &DataDirectory,
+        number: u64,
+        shard: Shard,
+        entry_count: u64,
+    ) -> Result<Self> {
         let file = directory.create_file(&directory.run_names.format_name(number))?;
-        let bucket_count = compute_bucket_count(max_entry_count);
+        let bucket_count = compute_bucket_count(shard, entry_count);
         let data_offset = get_bucket_offset(bucket_count);
         Ok(Self {
             descriptor: RunDescriptor {
@@ -55,6 +64,7 @@ impl RunWriter {
                 size_bytes: 0,
                 tier: 0,
                 retain_until: 0,
+                shard,
             },
             file,
             bucket_index: 0,
@@ -69,13 +79,18 @@ impl RunWriter {
                 buffer: Vec::new(),
             },
             synced_offset: data_offset,
+            summary: (!shard.is_whole())
+                .then(|| SummaryBuilder::new(entry_count << shard.bit_count, data_offset)),
         })
     }
 
     #[inline]
     pub fn add_entry(&mut self, hash: u64, entry: &[u8]) -> Result<()> {
-        self.advance_to_bucket(select_bucket(hash, self.descriptor.bucket_count))?;
+        self.advance_to_bucket(self.descriptor.select_bucket(hash))?;
         self.bucket.insert(&FilterMask::new(hash));
+        if let Some(summary) = &mut self.summary {
+            summary.add_hash(hash);
+        }
         self.bucket_entries.extend_from_slice(entry);
         self.descriptor.entry_count += 1;
         Ok(())
@@ -84,6 +99,17 @@ impl RunWriter {
     /// Makes the run durable.
     pub fn finish(mut self, directory: &DataDirectory, tier: u8, retain_until: u64) -> Result<Run> {
         self.advance_to_bucket(self.descriptor.bucket_count)?;
+        if let Some(summary) = self.summary.take() {
+            let (bytes, output) = (summary.encode(), &mut self.data_output);
+            let offset = (self.file).encode_record(
+                &mut output.buffer,
+                output.offset,
+                RecordKind::Value,
+                &RawBytes(&bytes),
+            );
+            self.file
+                .write_at(FILE_HEADER_BYTES, &offset.to_le_bytes())?;
+        }
         self.flush()?;
         directory.publish_file(&self.file)?;
         let size_bytes = self.data_output.end();
@@ -96,7 +122,7 @@ impl RunWriter {
         Ok(Run {
             descriptor,
             file: self.file,
-            buckets: None,
+            filter: Filter::OnDisk,
         })
     }
 
@@ -125,6 +151,10 @@ impl RunWriter {
         let bytes = bucket.encode(&self.file, self.bucket_output.end());
         self.bucket_output.buffer.extend_from_slice(&bytes);
         self.bucket_index += 1;
+        if let Some(summary) = &mut self.summary {
+            let is_last = self.bucket_index == self.descriptor.bucket_count;
+            summary.close_bucket(self.data_output.end(), is_last);
+        }
     }
 
     fn flush(&mut self) -> Result<()> {
@@ -133,6 +163,9 @@ impl RunWriter {
         if self.data_output.offset - self.synced_offset >= MAX_UNSYNCED_BYTES {
             self.synced_offset = self.data_output.offset;
             self.file.sync()?;
+            if !self.descriptor.shard.is_whole() {
+                self.file.release_cache();
+            }
         }
         Ok(())
     }

@@ -67,6 +67,11 @@ impl PerLog<IdIndex> {
         self.iter().map(IdIndex::active_record_count).sum()
     }
 
+    /// Returns true if opening has built runs, which a crash before the next checkpoint would lose.
+    pub fn is_rebuilt(&self) -> bool {
+        self.iter().any(IdIndex::is_rebuilt)
+    }
+
     /// Returns the files of the last checkpoint, by ascending id.
     pub fn list_page_files(&self) -> Vec<PageFile> {
         self.iter().flat_map(IdIndex::page_files).cloned().collect()

@@ -3,7 +3,7 @@
 //! | version | differs from the next in |
 //! |---|---|
 //! | 1 | it holds the history too, with its runs among those of the id index. A node that prunes could not rebuild that history |
-//! | 2, 3 | it has no index of the permanent log, which is empty before rule version 4 |
+//! | 2, 3 | its id index has no shards, and the permanent log, which is empty before rule version 4, has none at all |
 
 use std::sync::Arc;
 
@@ -16,10 +16,14 @@ use super::history_chunk::AccountTail;
 use super::id_logs::PerLog;
 use crate::directory::{DataDirectory, read_either_copy};
 use crate::error::{Result, tolerate_damage};
-use crate::ids::IdCheckpoint;
+use crate::ids::GreatestIds;
 use crate::index::RunDescriptor;
 use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, get_run_names};
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
+
+/// The secret, the runs, the indexed page count and the greatest ids. The index is built again, since
+/// these runs lack the order that sweeps need, and a large one has no filter that fits in memory.
+type UnshardedIndex = (u128, Vec<RunDescriptor>, u64, GreatestIds);
 
 #[derive(BorshDeserialize)]
 struct CheckpointVersion1 {
@@ -27,7 +31,7 @@ struct CheckpointVersion1 {
     ledger: Vec<u8>,
     hash_secret: u128,
     next_run_number: u64,
-    ids: IdCheckpoint,
+    _ids: UnshardedIndex,
     history_runs: Vec<RunDescriptor>,
     tails: Vec<Vec<AccountTail>>,
 }
@@ -37,7 +41,7 @@ struct CheckpointVersion2 {
     last_proposal: Option<Arc<SignedProposal>>,
     ledger: Vec<u8>,
     next_run_number: u64,
-    ids: IdCheckpoint,
+    _ids: UnshardedIndex,
 }
 
 impl From<CheckpointVersion2> for Checkpoint {
@@ -46,10 +50,7 @@ impl From<CheckpointVersion2> for Checkpoint {
             last_proposal: old.last_proposal,
             ledger: old.ledger,
             next_run_number: old.next_run_number,
-            ids: PerLog {
-                window: old.ids,
-                permanent: IdCheckpoint::default(),
-            },
+            ids: PerLog::default(),
         }
     }
 }
@@ -64,11 +65,11 @@ pub(super) fn read_version_1(
         _ => return Ok(None),
     }
     let old: CheckpointVersion1 = directory.read_value(CHECKPOINT_NAME)?;
-    let checkpoint = CheckpointVersion2 {
+    let checkpoint = Checkpoint {
         last_proposal: old.last_proposal,
         ledger: old.ledger,
         next_run_number: old.next_run_number,
-        ids: old.ids,
+        ids: PerLog::default(),
     };
     let history = HistoryCheckpoint {
         hash_secret: old.hash_secret,
@@ -78,7 +79,7 @@ pub(super) fn read_version_1(
         evidence_count: 0,
         lost_height: 0,
     };
-    Ok(Some((checkpoint.into(), history)))
+    Ok(Some((checkpoint, history)))
 }
 
 /// Reads a checkpoint of any version.

@@ -92,6 +92,9 @@ impl State {
         let shared = &source.shared;
         shared.checkpoint.set_height(ledger.height());
         shared.checkpoint.set_page_files(ids.list_page_files());
+        if ids.is_rebuilt() {
+            shared.checkpoint.request();
+        }
         shared.damage.clear_page_files();
         shared.history.set_time_falls(ledger.time_falls());
         shared.history.lock_entries().skip_to_ledger(&ledger);

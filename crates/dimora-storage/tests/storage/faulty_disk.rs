@@ -33,6 +33,7 @@ struct DiskState {
     space: Option<DiskSpace>,
     listing_count: usize,
     read_bytes: usize,
+    prefetch_count: usize,
     /// Of files and of the directory.
     sync_count: usize,
     max_open_file_count: usize,
@@ -139,6 +140,10 @@ impl FaultyDisk {
 
     pub fn get_read_bytes(&self) -> usize {
         self.state.lock().read_bytes
+    }
+
+    pub fn get_prefetch_count(&self) -> usize {
+        self.state.lock().prefetch_count
     }
 
     pub fn get_sync_count(&self) -> usize {
@@ -298,6 +303,10 @@ impl DiskFile for FaultyFile {
         }
         state.cached_offsets.append(&mut dirty_offsets);
         Err(io::Error::from_raw_os_error(EIO))
+    }
+
+    fn prefetch(&self, _: std::ops::Range<u64>) {
+        self.disk.lock().prefetch_count += 1;
     }
 
     fn release_cache(&self) {

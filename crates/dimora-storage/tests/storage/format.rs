@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use dimora_ledger::testing::TestCluster;
 use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
-use dimora_types::{ClusterFile, NodeId};
+use dimora_types::{ClusterFile, NodeId, SignedProposal};
 
 use crate::identity::{create_owner, open_as};
 use crate::script::{Script, create_options, list_files, read_file};
@@ -33,22 +34,16 @@ fn load_directory(fixture_path: &Path) -> SimulatedDisk {
     disk
 }
 
-/// The later blocks repeat ids that only the fixture's runs point at.
+/// The later blocks repeat ids that only the fixture's runs pointed at, which the start replaces.
 #[test]
-fn the_fixture_of_format_3_keeps_its_id_runs_through_an_interrupted_migration() {
+fn the_fixture_of_format_3_keeps_its_ids_through_an_interrupted_migration() {
     let script = Script::new(FIXTURE_HEIGHT + 8);
     let disk = load_directory(&get_fixture_path().with_file_name("format-3"));
     script.verify_disk(&disk).unwrap();
     let mut run_names = list_files(&disk, ".run");
     run_names.retain(|name| name.starts_with("index-"));
     assert_eq!(run_names.len(), 3);
-    let read_runs = || {
-        run_names
-            .iter()
-            .map(|it| read_file(&disk, it))
-            .collect::<Vec<_>>()
-    };
-    let (image, runs) = (disk.copy_image(), read_runs());
+    let image = disk.copy_image();
     for operation_count in 0.. {
         disk.restore_image(image.clone());
         disk.schedule_failure(operation_count);
@@ -59,7 +54,6 @@ fn the_fixture_of_format_3_keeps_its_id_runs_through_an_interrupted_migration() 
         let mut store = script.open_store(&disk).unwrap();
         assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
         assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
-        assert_eq!(read_runs(), runs);
         for name in ["checkpoint", "checkpoint.copy"] {
             assert_eq!(read_file(&disk, name)[VERSION_OFFSET], 4);
         }
@@ -136,16 +130,22 @@ fn set_version(disk: &SimulatedDisk, name: &str, version: u8) {
         .unwrap();
 }
 
-/// Cuts the last field of a checkpoint, which is the empty index of the permanent log.
-fn remove_permanent_index(disk: &SimulatedDisk, name: &str) {
-    const EMPTY_INDEX_BYTES: u64 = 32;
-    const LENGTH_OFFSET: u64 = 60;
-    const PAYLOAD_OFFSET: u64 = 65;
+/// Replaces the last two fields of a checkpoint, which are its indexes, by one without runs.
+fn remove_id_indexes(disk: &SimulatedDisk, name: &str) {
+    const LENGTH_OFFSET: usize = 60;
+    const PAYLOAD_OFFSET: usize = 65;
+    const EMPTY_INDEX_BYTES: usize = 32;
+    let mut bytes = read_file(disk, name);
+    let mut rest = &bytes[PAYLOAD_OFFSET..];
+    <(Option<SignedProposal>, Vec<u8>, u64)>::deserialize(&mut rest).unwrap();
+    bytes.truncate(bytes.len() - rest.len());
+    bytes.extend([0; EMPTY_INDEX_BYTES]);
+    let payload_length = (bytes.len() - PAYLOAD_OFFSET) as u32;
+    bytes[LENGTH_OFFSET..][..4].copy_from_slice(&payload_length.to_le_bytes());
     let file = disk.open_file(name).unwrap();
-    let size = file.get_size().unwrap() - EMPTY_INDEX_BYTES;
-    file.set_size(size).unwrap();
-    let payload_length = (size - PAYLOAD_OFFSET) as u32;
-    (file.write_at(LENGTH_OFFSET, &payload_length.to_le_bytes())).unwrap();
+    file.set_size(0)
+        .and_then(|()| file.write_at(0, &bytes))
+        .unwrap();
     crate::script::forge_value(disk, name, |_| {});
 }
 
@@ -158,7 +158,7 @@ fn a_start_on_format_2_loses_nothing_and_leaves_a_segment_that_format_2_refuses(
         script.advance_store(&mut script.open_store(&disk).unwrap(), height);
         let expected = script.open_store(&disk).unwrap().recovered;
         for suffix in ["checkpoint", "checkpoint.copy"] {
-            (list_files(&disk, suffix).iter()).for_each(|name| remove_permanent_index(&disk, name));
+            (list_files(&disk, suffix).iter()).for_each(|name| remove_id_indexes(&disk, name));
         }
         for suffix in ["checkpoint", "checkpoint.copy", "journal", ".log"] {
             (list_files(&disk, suffix).iter()).for_each(|name| set_version(&disk, name, 2));

@@ -19,6 +19,7 @@ mod hung_archive;
 mod id_window;
 mod identity;
 mod known_issues;
+mod large_window;
 mod maintenance;
 mod mutation;
 mod owner_key;

@@ -27,6 +27,13 @@ pub fn create_script() -> Script {
 pub fn write_disk(script: &Script) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
     script.write_certified_blocks(&disk, STORED_HEIGHT);
+    // This removes the runs that a merge has written since the last checkpoint.
+    (script
+        .open_store(&disk)
+        .unwrap()
+        .executor
+        .write_checkpoint())
+    .unwrap();
     disk
 }
 
@@ -168,13 +175,23 @@ fn a_pruning_node_rebuilds_only_the_damaged_index() {
 
 #[test]
 fn a_running_node_rebuilds_both_indexes_within_one_block() {
+    const SUMMARY_POINTER: usize = 56;
+    const FIRST_ENTRIES_POINTER: usize = 112;
     let script = create_script();
     let disk = write_pruned_disk(&script);
     let mut store = open_unverified(&script, &disk);
     for name in [list_runs(&disk, "index-"), list_runs(&disk, "permanent-")].concat() {
-        let file = disk.open_file(&name).unwrap();
-        let zeros = vec![0; file.get_size().unwrap() as usize - 64];
-        file.write_at(64, &zeros).unwrap();
+        // Only the entries are erased, since opening an index would find damage in its filters.
+        let bytes = read_file(&disk, &name);
+        let read_offset = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().unwrap());
+        let start = read_offset(FIRST_ENTRIES_POINTER);
+        let end = Some(read_offset(SUMMARY_POINTER)).filter(|it| *it > 0);
+        let zeros = vec![0; (end.unwrap_or(bytes.len() as u64) - start) as usize];
+        assert!(start > 0, "the first bucket of {name} is empty");
+        disk.open_file(&name)
+            .unwrap()
+            .write_at(start, &zeros)
+            .unwrap();
     }
     script.advance_store(&mut store, STORED_HEIGHT + 1);
     assert_eq!(store.reader.get_damage_count(), 2);

@@ -9,6 +9,7 @@ mod tests;
 mod undo;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -206,6 +207,10 @@ impl DiskFile for FaultFile {
 
     fn release_cache(&self) {
         self.file.release_cache();
+    }
+
+    fn prefetch(&self, offsets: Range<u64>) {
+        self.file.prefetch(offsets);
     }
 
     fn disable_read_ahead(&self) {
