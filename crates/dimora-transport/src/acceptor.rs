@@ -14,6 +14,7 @@ use crate::connector::BoxedStream;
 use crate::error::TransportError;
 use crate::frame::Connection;
 use crate::hello::{Channel, Hello, HelloResponse, Refusal, VersionRange};
+use crate::tcp_options::set_tcp_options;
 use crate::tls::{HandshakeSigner, PEER_PROTOCOL, build_server_config, parse_key};
 
 #[derive(Clone)]
@@ -40,7 +41,7 @@ impl Acceptor {
         socket: TcpStream,
         client_turn: impl Future<Output = ()>,
     ) -> Result<Incoming, TransportError> {
-        socket.set_nodelay(true)?;
+        set_tcp_options(&socket)?;
         let start =
             LazyConfigAcceptor::new(Default::default(), Box::new(socket) as BoxedStream).await?;
         let claims_to_be_node = (start.client_hello().alpn().into_iter().flatten())

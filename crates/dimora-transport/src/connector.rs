@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::dialer::Endpoint;
 use crate::hello::Channel;
 use crate::resolver::resolve_address;
+use crate::tcp_options::set_tcp_options;
 
 /// Every address of a host name is dialled within this time, however many drop their packets.
 const DIAL_SPAN: Duration = Duration::from_millis(300);
@@ -32,7 +33,7 @@ pub trait Connector: Send + Sync + 'static {
     fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a>;
 }
 
-/// Plain TCP with Nagle's algorithm disabled. The address is resolved on every attempt.
+/// Plain TCP without Nagle's algorithm, under BBR if the host has it. The address is resolved on every attempt.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TcpConnector;
 
@@ -43,7 +44,7 @@ impl Connector for TcpConnector {
             // An address that accepts and then fails the handshake must not win every attempt.
             addresses.shuffle(&mut rand::rng());
             let stream = connect_any(&addresses).await?;
-            stream.set_nodelay(true)?;
+            set_tcp_options(&stream)?;
             Ok(Box::new(stream) as BoxedStream)
         })
     }

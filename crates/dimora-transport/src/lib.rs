@@ -18,6 +18,7 @@ mod error;
 mod frame;
 mod hello;
 mod resolver;
+mod tcp_options;
 mod tls;
 mod updates;
 
@@ -28,5 +29,6 @@ pub use dialer::{Dialer, Endpoint};
 pub use error::TransportError;
 pub use frame::{Connection, FrameReader, FrameWriter};
 pub use hello::{Channel, Refusal, VersionRange};
+pub use tcp_options::check_bbr_support;
 pub use tls::HandshakeSigner;
 pub use updates::UpdateSource;

@@ -74,6 +74,9 @@ impl OutboundLinks {
         control_runtime: &Handle,
         bulk_runtimes: &[Handle],
     ) {
+        if let Err(error) = dimora_transport::check_bbr_support() {
+            tracing::warn!(%error, "cannot use BBR, so packet loss will limit the links; load the kernel module tcp_bbr");
+        }
         for link in &self.0 {
             let runtime = if link.channel == Channel::Bulk {
                 &bulk_runtimes[link.peer.index() % bulk_runtimes.len()]
