@@ -4,13 +4,16 @@
 //! failed: send it again under the same id, and the ledger answers with its one outcome.
 //! [`ClientError::kind`] tells whether that needs a correction first.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_dispatch::{DispatchError, NodeFailure, NodeFailures};
 use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::TransportError;
-use dimora_types::{BankId, Currency, PublicKey, Refusal, RequestError, RequestFailure};
+use dimora_types::{
+    BankId, Currency, MAX_DETAILS_BYTES, PublicKey, Refusal, RequestError, RequestFailure,
+};
 
 use crate::selection_error::SelectionError;
 
@@ -112,6 +115,19 @@ pub enum ClientError {
         "the transfer at index {index} has the nil UUID as its id; give each transfer an id of its own"
     )]
     NilTransferId { index: usize },
+    #[error("cannot use the details secret {}: {cause}", path.display())]
+    DetailsSecretFile {
+        path: Arc<Path>,
+        cause: Arc<std::io::Error>,
+    },
+    #[error(
+        "{} lacks the bank's details key {number}; copy that file from where the key was created, \
+         or if it is lost, run `dimora account details-key --rotate --force`",
+        path.display()
+    )]
+    DetailsKeyMissing { path: Arc<Path>, number: u32 },
+    #[error("the details have {byte_count} bytes, and the limit is {MAX_DETAILS_BYTES}")]
+    DetailsTooLarge { byte_count: usize },
     /// It takes more than f hostile nodes, or an incompatible version.
     #[error("f+1 nodes agree on an invalid answer: {0}")]
     InvalidAnswer(&'static str),
@@ -153,6 +169,9 @@ impl ClientError {
             | Self::InvalidRequest(_)
             | Self::InvalidSelection(_)
             | Self::NilTransferId { .. }
+            | Self::DetailsSecretFile { .. }
+            | Self::DetailsKeyMissing { .. }
+            | Self::DetailsTooLarge { .. }
             | Self::RolledBack { .. }
             | Self::CursorBeyondEnd { .. } => ClientErrorKind::NotSent,
         }
@@ -212,7 +231,11 @@ impl ClientError {
             Self::Closed => "closed",
             Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",
             Self::Signer(_) => "signer_failed",
+            Self::DetailsSecretFile { .. } | Self::DetailsKeyMissing { .. } => {
+                "details_secret_unusable"
+            }
             Self::InvalidRequest(_)
+            | Self::DetailsTooLarge { .. }
             | Self::InvalidSelection(_)
             | Self::NilTransferId { .. }
             | Self::CursorBeyondEnd { .. } => "invalid_request",

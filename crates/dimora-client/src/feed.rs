@@ -58,7 +58,13 @@ pub enum FeedEvent {
 pub struct CreditFeed {
     /// The stream holds the read in progress, so a cancelled call loses no progress. The mutex only
     /// makes the feed `Sync`.
-    events: Mutex<BoxStream<'static, Result<FeedEvent, ClientError>>>,
+    events: Mutex<BoxStream<'static, FeedStep>>,
+    has_ready_credit: bool,
+}
+
+struct FeedStep {
+    event: Result<FeedEvent, ClientError>,
+    has_ready_credit: bool,
 }
 
 struct FeedState {
@@ -90,10 +96,20 @@ impl Client {
             is_idle: false,
         };
         let events = stream::unfold(state, |mut state| async {
-            Some((state.read_event().await, state))
+            let event = state.read_event().await;
+            let has_ready_credit =
+                (state.entries.iter()).any(|(entry, _)| entry.direction == Direction::Credit);
+            Some((
+                FeedStep {
+                    event,
+                    has_ready_credit,
+                },
+                state,
+            ))
         });
         CreditFeed {
             events: Mutex::new(events.boxed()),
+            has_ready_credit: false,
         }
     }
 
@@ -128,7 +144,14 @@ impl CreditFeed {
             .events
             .get_mut()
             .unwrap_or_else(PoisonError::into_inner);
-        events.next().await.expect("the stream is endless")
+        let step = events.next().await.expect("the stream is endless");
+        self.has_ready_credit = step.has_ready_credit;
+        step.event
+    }
+
+    /// Returns true if the next event is a credit that has been fetched already.
+    pub fn has_ready_credit(&self) -> bool {
+        self.has_ready_credit
     }
 }
 

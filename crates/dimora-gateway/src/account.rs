@@ -1,11 +1,13 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
 use dimora_client::{Client, ClientError, EntrySelection, Verified};
-use dimora_types::{AccountEntry, AccountState, Currency, Direction, Outcome, Query, TransferId};
+use dimora_types::{AccountState, Currency, Direction, Outcome, Query, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::banks::BankResolver;
+use crate::details::CustomerDetails;
+use crate::resolved_entry::{ResolvedEntry, resolve_entries};
 use crate::time::format_time;
 
 #[derive(Serialize, ToSchema)]
@@ -112,26 +114,35 @@ pub struct Entry {
     /// The balance after this entry.
     pub balance: String,
     pub reference: String,
+    /// The customer details, with the element names of a pacs.008 transaction. The payer wrote them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<CustomerDetails>,
+    /// Why the transfer's details cannot be shown: `details_unreadable`, `details_key_missing` or
+    /// `details_pruned`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub details_error: Option<&'static str>,
 }
 
-impl Entry {
-    pub async fn build(entry: &AccountEntry, banks: &BankResolver) -> Result<Self, ClientError> {
-        Ok(Self {
+impl From<ResolvedEntry> for Entry {
+    fn from(resolved: ResolvedEntry) -> Self {
+        let entry = resolved.entry;
+        let details = resolved.details.transpose();
+        Self {
             sequence: entry.sequence,
             height: entry.height,
             time: format_time(entry.time),
             kind: entry.kind.as_str(),
             direction: format_direction(entry.direction),
             id: entry.id,
-            counterparty: banks
-                .get_counterparty(entry)
-                .await?
-                .map(|bank| bank.name.to_string()),
+            counterparty: resolved.counterparty.map(|bank| bank.name.to_string()),
             amount: entry.amount.format(entry.currency),
             currency: entry.currency.to_string(),
             balance: entry.balance.format(entry.currency),
             reference: entry.reference.to_string(),
-        })
+            details_error: details.as_ref().err().map(|error| error.as_str()),
+            details: details.unwrap_or_default(),
+        }
     }
 }
 
@@ -171,9 +182,8 @@ impl StatementPage {
         let opening_balance = page.opening_balance;
         let mut entries = Vec::new();
         loop {
-            for entry in &page.entries {
-                entries.push(Entry::build(entry, banks).await?);
-            }
+            let resolved = resolve_entries(banks, std::mem::take(&mut page.entries)).await?;
+            entries.extend(resolved.into_iter().map(Entry::from));
             if period.is_finished() || entries.len() >= max_count {
                 break;
             }

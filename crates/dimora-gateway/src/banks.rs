@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use dimora_client::{Client, ClientError, is_registered_alias};
+use dimora_client::{Client, ClientError, DetailsKeyring, is_registered_alias};
 use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT};
 use futures::{StreamExt, stream};
 
@@ -16,25 +16,29 @@ const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
 /// The length of a BIC without its branch code.
 pub(crate) const BIC_PARTY_LENGTH: usize = 8;
 
-/// A client with a cache of the banks that it has found. Clones share both.
+/// A client with its details keys, and a cache of the banks that it has found. Clones share them.
 #[derive(Clone)]
 pub struct BankResolver {
-    client: Client,
+    keyring: DetailsKeyring,
     ids: Arc<Mutex<HashMap<String, BankId>>>,
     banks: Arc<Mutex<HashMap<BankId, Bank>>>,
 }
 
 impl BankResolver {
-    pub fn new(client: Client) -> Self {
+    pub fn new(keyring: DetailsKeyring) -> Self {
         Self {
-            client,
+            keyring,
             ids: Arc::default(),
             banks: Arc::default(),
         }
     }
 
     pub fn client(&self) -> &Client {
-        &self.client
+        self.keyring.client()
+    }
+
+    pub fn keyring(&self) -> &DetailsKeyring {
+        &self.keyring
     }
 
     /// Finds a bank by name, BIC or member id. A branch's BIC that falls back to its first 8
@@ -43,7 +47,7 @@ impl BankResolver {
         if let Some(id) = lock_cache(&self.ids).get(alias) {
             return Ok(Some(*id));
         }
-        let bank = self.client.find_bank(alias).await?;
+        let bank = self.client().find_bank(alias).await?;
         if let Some(bank) = bank
             .as_ref()
             .filter(|bank| is_registered_alias(bank, alias))
@@ -72,7 +76,7 @@ impl BankResolver {
             }
             Ok(ids)
         };
-        let (timeout, failures) = (self.client.timeout(), Default::default());
+        let (timeout, failures) = (self.client().timeout(), Default::default());
         let result = tokio::time::timeout(timeout, collect_ids).await;
         result.unwrap_or(Err(ClientError::Timeout { timeout, failures }))
     }
@@ -82,7 +86,7 @@ impl BankResolver {
         if let Some(bank) = lock_cache(&self.banks).get(&id) {
             return Ok(bank.clone());
         }
-        let bank = self.client.get_bank(id).await?;
+        let bank = self.client().get_bank(id).await?;
         let bank = bank.ok_or(ClientError::InvalidAnswer(
             "the ledger names an unregistered bank",
         ))?;

@@ -1,9 +1,12 @@
 //! The credit feed with its entries in the form that the gateway and the command line share.
 
+use std::collections::VecDeque;
+
 use dimora_client::{ClientError, Credit, CreditFeed, Cursor, FeedEvent};
 
 use crate::account::Entry;
 use crate::banks::BankResolver;
+use crate::resolved_entry::{ResolvedEntry, resolve_entries};
 
 pub enum EntryFeedEvent {
     Credit(Box<Credit>, Box<Entry>),
@@ -13,8 +16,10 @@ pub enum EntryFeedEvent {
 pub struct EntryFeed {
     banks: BankResolver,
     feed: CreditFeed,
-    /// A credit that has left the feed but whose counterparty could not be looked up yet.
-    unsent_credit: Option<Box<Credit>>,
+    /// The credits that have left `feed`. They are resolved together, since details cost a round trip.
+    unsent_credits: VecDeque<Box<Credit>>,
+    /// It is empty until `unsent_credits` are resolved, and then has one item for each.
+    resolved_entries: VecDeque<ResolvedEntry>,
 }
 
 impl EntryFeed {
@@ -22,21 +27,27 @@ impl EntryFeed {
         Self {
             feed: banks.client().watch_credits(cursor),
             banks,
-            unsent_credit: None,
+            unsent_credits: VecDeque::new(),
+            resolved_entries: VecDeque::new(),
         }
     }
 
     /// After an error, call it again: nothing is lost.
     pub async fn read_event(&mut self) -> Result<EntryFeedEvent, ClientError> {
-        let credit = match self.unsent_credit.take() {
-            Some(credit) => credit,
-            None => match self.feed.read_event().await? {
-                FeedEvent::Credit(credit) => credit,
+        while self.unsent_credits.is_empty() || self.feed.has_ready_credit() {
+            match self.feed.read_event().await? {
+                FeedEvent::Credit(credit) => self.unsent_credits.push_back(credit),
                 FeedEvent::Cursor(cursor) => return Ok(EntryFeedEvent::Cursor(cursor)),
-            },
-        };
-        let entry = Entry::build(&credit.entry, &self.banks).await;
-        let entry = entry.inspect_err(|_| self.unsent_credit = Some(credit.clone()))?;
-        Ok(EntryFeedEvent::Credit(credit, entry.into()))
+            }
+        }
+        if self.resolved_entries.is_empty() {
+            let entries = self.unsent_credits.iter().map(|it| it.entry.clone());
+            self.resolved_entries = resolve_entries(&self.banks, entries.collect())
+                .await?
+                .into();
+        }
+        let next = (self.unsent_credits.pop_front()).zip(self.resolved_entries.pop_front());
+        let (credit, resolved) = next.expect("each unsent credit is resolved");
+        Ok(EntryFeedEvent::Credit(credit, Box::new(resolved.into())))
     }
 }

@@ -3,6 +3,7 @@
 
 pub mod account;
 pub mod banks;
+pub mod details;
 pub mod export;
 pub mod feed;
 pub mod guards;
@@ -10,5 +11,6 @@ pub mod http;
 pub mod import;
 pub mod redating;
 pub mod report;
+pub mod resolved_entry;
 mod spool;
 pub mod time;

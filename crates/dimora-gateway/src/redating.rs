@@ -13,7 +13,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::{Client, ClientError, Verified};
+use dimora_client::{Client, ClientError, DetailsKeyring, Payment, Verified};
 use dimora_types::{
     BankId, ClusterFile, ConflictReason, Height, RejectReason, Timestamp, Transfer, TransferResult,
     TransferStatus, UnknownReason, is_bic,
@@ -35,6 +35,8 @@ pub const MAX_RETAINED_LEAD: Duration = Duration::from_hours(24);
 #[derive(Clone)]
 pub struct AmendableTransfer {
     pub transfer: Transfer,
+    /// The plaintext of its customer details. Each request seals them anew.
+    pub(crate) details: Option<Arc<[u8]>>,
     /// True if its creation time is only an upper bound, and no order to wait.
     pub is_due: bool,
     /// True if it may repeat a transfer that has no digest, since its own has only a day.
@@ -48,9 +50,17 @@ impl AmendableTransfer {
     pub fn new(transfer: Transfer, payee_alias: &str) -> Self {
         Self {
             transfer,
+            details: None,
             is_due: false,
             is_digest_optional: false,
             has_bic: is_bic(&payee_alias.to_ascii_uppercase()),
+        }
+    }
+
+    fn build_payment(&self, amendment: Option<Transfer>) -> Payment {
+        Payment {
+            transfer: amendment.unwrap_or_else(|| self.transfer.clone()),
+            details: self.details.clone(),
         }
     }
 
@@ -157,11 +167,12 @@ pub(crate) struct CallResults {
 /// Sends `items` as one request, and all of them once more if one needs an amendment, so that one
 /// receipt has every status. If that second request fails, the others keep their first results.
 pub(crate) async fn send_transfers_with_redating(
-    client: &Client,
+    keyring: &DetailsKeyring,
     items: Vec<AmendableTransfer>,
 ) -> CallResults {
-    let transfers = items.iter().map(|item| item.transfer.clone()).collect();
-    let first_answer = match client.send_transfers(transfers).await {
+    let client = keyring.client();
+    let payments = items.iter().map(|item| item.build_payment(None)).collect();
+    let first_answer = match keyring.send_payments(payments).await {
         Ok(answer) => answer,
         Err(error) => {
             return CallResults {
@@ -185,9 +196,9 @@ pub(crate) async fn send_transfers_with_redating(
         };
     }
     let mut chain_failure_indexes = list_chain_failures(&items, &first_answer.value);
-    let transfers = (items.into_iter().zip(&amendments))
-        .map(|(item, amendment)| amendment.clone().unwrap_or(item.transfer));
-    let answer = match client.send_transfers(transfers.collect()).await {
+    let payments = (items.iter().zip(&amendments))
+        .map(|(item, amendment)| item.build_payment(amendment.clone()));
+    let answer = match keyring.send_payments(payments.collect()).await {
         Ok(answer) => {
             let pairs = first_answer.value.iter().zip(&answer.value);
             results = pairs.map(|pair| Ok(merge_results(pair))).collect();

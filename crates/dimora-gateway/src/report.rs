@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use dimora_client::{Client, ClientError, ClientErrorKind, Verified};
+use dimora_client::{ClientError, ClientErrorKind, DetailsKeyring, Verified};
 use dimora_types::{
     ConflictReason, FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus,
     UnknownReason,
@@ -215,11 +215,11 @@ impl StatusCounts {
 
 /// Sends `items` as one request. Returns one report each, and the receipt if there is one.
 pub(crate) async fn send_and_report(
-    client: &Client,
+    keyring: &DetailsKeyring,
     items: Vec<AmendableTransfer>,
 ) -> (Vec<TransferReport>, Option<Verified<Vec<TransferResult>>>) {
     let ids: Vec<_> = items.iter().map(|item| item.transfer.id).collect();
-    let call = send_transfers_with_redating(client, items).await;
+    let call = send_transfers_with_redating(keyring, items).await;
     let results = ids.into_iter().zip(&call.results);
     let reports = results.map(|(id, result)| TransferReport::from_call_result(id, result));
     let mut reports: Vec<_> = reports.collect();

@@ -12,6 +12,7 @@ use crate::account::AccountEntry;
 use crate::block::{BlockCertificate, Reply};
 use crate::cluster_update::ClusterUpdate;
 use crate::currency::Currency;
+use crate::customer_details::{DetailsRequest, MAX_PAGE_DETAILS_COUNT, SealedDetails};
 use crate::encoding::decode_list;
 use crate::evidence::{Attestation, Evidence};
 use crate::founding::{Founding, FoundingState};
@@ -99,6 +100,8 @@ pub enum NodeQuery {
     TakeoverTime { view: View },
     /// Open only to an operator's current key.
     Ledger(LedgerQuery),
+    /// Open like [`Self::History`]. A node that has pruned any of the blocks refuses.
+    Details(DetailsRequest),
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -164,6 +167,11 @@ pub enum Answer {
     FoundingState(FoundingState),
     TakeoverTime(Timestamp),
     Ledger(LedgerAnswer),
+    /// An item is `None` if its position has no transfer with details from or to the bank.
+    Details(
+        #[borsh(deserialize_with = "decode_list::<MAX_PAGE_DETAILS_COUNT, _>")]
+        Vec<Option<Arc<SealedDetails>>>,
+    ),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

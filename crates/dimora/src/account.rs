@@ -9,6 +9,7 @@ use dimora_gateway::banks::BankResolver;
 use dimora_gateway::feed::{EntryFeed, EntryFeedEvent};
 use serde::Serialize;
 
+use crate::details_key;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClientOptions;
 use crate::output::{Output, print_diagnostic};
@@ -29,6 +30,7 @@ pub enum Command {
     #[command(after_help = "Example:
   dimora account watch --cluster demo/cluster.toml --key demo/banks/bank-2.key --cursor \"$cursor\"")]
     Watch(WatchOptions),
+    DetailsKey(details_key::Command),
 }
 
 #[derive(Args)]
@@ -55,6 +57,7 @@ impl Command {
         match self {
             Self::Balance(options) => print_balances(&options, output).await?,
             Self::Statement(command) => command.run(output).await?,
+            Self::DetailsKey(command) => command.run(output).await?,
             Self::Watch(options) => watch_credits(options, output).await?,
         }
         Ok(ExitStatus::Success)
@@ -110,7 +113,8 @@ async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<
         false => Ok(()),
     };
     print_cursor(&cursor)?;
-    let mut feed = EntryFeed::new(BankResolver::new(client), cursor);
+    let banks = BankResolver::new(options.client.create_keyring(client)?);
+    let mut feed = EntryFeed::new(banks, cursor);
     let mut credit_count = 0;
     while options.count.is_none_or(|count| credit_count < count) {
         match feed.read_event().await {

@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use clap::Args;
+use dimora_client::DetailsKeyring;
 use dimora_gateway::http::{Token, bind_listener, serve};
 use dimora_node::{LogFormat, raise_open_file_limit, start_logging};
 use serde_json::json;
@@ -17,6 +19,9 @@ use crate::signals::wait_for_termination;
 
 /// A block answers hundreds of requests at once, and the threads share that burst of responses.
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+/// During an outage the gateway starts after this time, and registers its details key later.
+const KEY_SET_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Serve a bank's HTTP API, with its key
 #[derive(Args)]
@@ -70,6 +75,9 @@ impl Command {
             print_diagnostic(format_args!("warning: {error}"));
             let _ = client.update_cluster().await;
         }
+        let keyring = self.client.create_keyring(client)?;
+        let set_up_task = tokio::spawn(set_up_details_key(keyring.clone()));
+        let _ = tokio::time::timeout(KEY_SET_UP_TIMEOUT, set_up_task).await;
         let token_file = self
             .token_file
             .unwrap_or(self.client.key.with_extension("token"));
@@ -87,7 +95,20 @@ impl Command {
                 print_diagnostic(format_args!("error: cannot handle signals: {error}"));
             }
         };
-        serve(listener, client, token, shutdown).await;
+        serve(listener, keyring, token, shutdown).await;
         Ok(ExitStatus::Success)
+    }
+}
+
+/// A failure does not stop the gateway, since transfers without details need no key.
+async fn set_up_details_key(keyring: DetailsKeyring) {
+    while let Err(error) = keyring.set_up_key().await {
+        if !error.is_retryable() {
+            print_diagnostic(format_args!(
+                "warning: the gateway can neither send nor read customer details: {error}"
+            ));
+            return;
+        }
+        tokio::time::sleep(KEY_RETRY_DELAY).await;
     }
 }

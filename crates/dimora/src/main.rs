@@ -4,6 +4,7 @@ mod account;
 mod admin;
 mod backup;
 mod cluster;
+mod details_key;
 mod duration;
 mod exit;
 mod files;

@@ -1,13 +1,13 @@
 //! The options that several commands share, and the client that they describe.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use dimora_client::{Client, ClientConfig, ClusterContext};
-use dimora_types::{Bank, BankId, ClusterFile, Digest, Submitter};
+use dimora_client::{Client, ClientConfig, ClusterContext, DetailsKeyring};
+use dimora_types::{Bank, BankId, ClusterFile, Digest, SecretKey, Submitter};
 
 use crate::cluster::follow_cluster_file;
 pub use crate::duration::parse_duration;
@@ -88,6 +88,21 @@ pub struct ClientOptions {
     /// The bank's id, if its key was registered after the cluster file was written
     #[arg(long, value_name = "ID", env = "DIMORA_BANK_ID", display_order = 94)]
     pub bank_id: Option<u32>,
+    /// The bank's secret for customer details [default: details-ID.secret beside the key file]
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "DIMORA_DETAILS_SECRET",
+        display_order = 96
+    )]
+    pub details_secret: Option<PathBuf>,
+    #[arg(skip)]
+    pub secret_key: OnceLock<SecretKey>,
+}
+
+/// The name has the bank's id and not the key's name, so that a new signing key finds the same file.
+pub fn get_default_secret_path(key_path: &Path, bank: BankId) -> PathBuf {
+    key_path.with_file_name(format!("details-{}.secret", bank.0))
 }
 
 impl ClientOptions {
@@ -108,7 +123,7 @@ impl ClientOptions {
     }
 
     fn create_client_in(&self, context: Arc<ClusterContext>) -> Result<Client> {
-        let (cluster, key) = (context.cluster(), read_key_file(&self.key)?);
+        let (cluster, key) = (context.cluster(), self.read_key()?.clone());
         if let Some(region) = &self.region {
             let is_known = cluster.nodes().iter().any(|node| node.region == *region);
             ensure!(
@@ -138,6 +153,26 @@ impl ClientOptions {
         let (client, bank) = self.start_bank_client().await?;
         client.check_comparison()?;
         Ok((client, bank))
+    }
+
+    /// `client` must have the key of a bank.
+    pub fn create_keyring(&self, client: Client) -> Result<DetailsKeyring> {
+        let default_path = get_default_secret_path(&self.key, client.bank()?);
+        let secret_path = self.details_secret.clone().unwrap_or(default_path);
+        Ok(DetailsKeyring::new(
+            client,
+            secret_path,
+            Some(self.read_key()?),
+        ))
+    }
+
+    /// The file is read once, since it may be a pipe.
+    fn read_key(&self) -> Result<&SecretKey> {
+        if let Some(key) = self.secret_key.get() {
+            return Ok(key);
+        }
+        let key = read_key_file(&self.key)?;
+        Ok(self.secret_key.get_or_init(|| key))
     }
 
     /// Like [`Self::create_bank_client`], but the caller applies [`Client::check_comparison`].

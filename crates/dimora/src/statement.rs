@@ -74,7 +74,8 @@ impl Command {
             !output.is_json || self.format.is_none(),
             "--json and --format exclude each other"
         );
-        let banks = BankResolver::new(self.client.create_bank_client().await?.0);
+        let (client, _) = self.client.create_bank_client().await?;
+        let banks = BankResolver::new(self.client.create_keyring(client)?);
         let selection = EntrySelection {
             cursor: self.cursor.unwrap_or_default(),
             after: self.after,
@@ -152,9 +153,13 @@ pub fn format_entry(entry: &Entry) -> String {
         "{sequence:>6} {time} {kind:<11} {direction:<6} {amount:>14} {currency} \
          {counterparty:<12} balance {balance} {id}"
     );
-    match entry.reference.as_str() {
+    let line = match entry.reference.as_str() {
         "" => line,
         // Another bank wrote this text, so it is quoted and escaped.
         reference => format!("{line} {reference:?}"),
+    };
+    match entry.details_error {
+        Some(error) => format!("{line} {error}"),
+        None => line,
     }
 }

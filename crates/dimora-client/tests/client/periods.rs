@@ -6,7 +6,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use dimora_client::{Client, ClientError, EntrySelection, SelectionError, read_wall_clock};
+use dimora_client::{
+    Client, ClientError, DetailsKeyring, EntrySelection, SelectionError, read_wall_clock,
+};
 use dimora_gateway::banks::BankResolver;
 use dimora_gateway::export::{StatementError, StatementExport, StatementFormat};
 use dimora_gateway::time::parse_time;
@@ -40,7 +42,11 @@ async fn export_camt(
     client: &Client,
     from: Option<Timestamp>,
 ) -> Result<(Range<u64>, Timestamp), StatementError> {
-    let banks = BankResolver::new(client.clone());
+    let banks = BankResolver::new(DetailsKeyring::new(
+        client.clone(),
+        "unused.secret".into(),
+        None,
+    ));
     let selection = select_period(from, None);
     let export = StatementExport::open(&banks, Currency::EUR, &selection, StatementFormat::Camt053);
     let mut export = export.await?;

@@ -4,6 +4,7 @@ mod csv;
 mod statement;
 mod statement_export;
 mod status_report;
+mod transaction_details;
 mod xml;
 
 pub use csv::{append_row, escape_formula};

@@ -4,12 +4,14 @@
 //! balance. Reservations and their releases change no balance and are left out.
 
 use dimora_types::{
-    AccountEntry, Balance, Bank, Currency, Digest, Direction, EntryKind, Timestamp, hash_value,
+    AccountEntry, Balance, Bank, Currency, Direction, EntryKind, Timestamp, hash_value,
 };
 
 use super::csv::{append_row, escape_formula};
-use super::xml::{XmlBuilder, format_compact_id};
+use super::transaction_details::add_entry_details;
+use super::xml::{XmlBuilder, format_compact_digest};
 use crate::account::format_direction;
+use crate::resolved_entry::ResolvedEntry;
 use crate::time::format_time;
 
 const CSV_COLUMNS: [&str; 10] = [
@@ -64,12 +66,13 @@ impl StatementBuilder {
         })
     }
 
-    pub fn add_entry(&mut self, entry: &AccountEntry, counterparty: Option<&Bank>) {
+    pub fn add_entry(&mut self, resolved: &ResolvedEntry) {
+        let entry = &resolved.entry;
         match &mut self.0 {
             _ if !entry.kind.is_booked() => {}
-            Output::Csv(text) => add_csv_row(text, entry, counterparty),
+            Output::Csv(text) => add_csv_row(text, entry, resolved.counterparty.as_ref()),
             Output::Camt053(xml) => {
-                xml.add_element("Ntry", |xml| add_camt053_entry(xml, entry, counterparty));
+                xml.add_element("Ntry", |xml| add_camt053_entry(xml, resolved));
             }
         }
     }
@@ -122,20 +125,6 @@ fn derive_statement_id(summary: &StatementSummary) -> String {
     ))
 }
 
-/// An id is unique only among one payer's transfers. The owner's own transfers keep it, as in
-/// pacs.002, and every other entry gets a hash of its id and its origin.
-fn derive_clearing_reference(entry: &AccountEntry) -> String {
-    if (entry.kind, entry.direction) == (EntryKind::Transfer, Direction::Debit) {
-        return format_compact_id(entry.id);
-    }
-    let key = (entry.counterparty, entry.id);
-    format_compact_digest(hash_value("dimora/clearing-reference/1", &key))
-}
-
-fn format_compact_digest(digest: Digest) -> String {
-    hex::encode(&digest.0[..16])
-}
-
 fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     let StatementSummary {
         owner, currency, ..
@@ -171,7 +160,11 @@ fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     ] {
         xml.add_element("Bal", |xml| {
             xml.add_text("Tp/CdOrPrtry/Cd", code);
-            xml.add_amount(&balance.magnitude().format(*currency), currency.as_str());
+            xml.add_amount(
+                "Amt",
+                &balance.magnitude().format(*currency),
+                currency.as_str(),
+            );
             xml.add_text("CdtDbtInd", if balance.0 < 0 { "DBIT" } else { "CRDT" });
             xml.add_text("Dt/DtTm", &format_time(time));
         });
@@ -179,14 +172,16 @@ fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     xml
 }
 
-fn add_camt053_entry(xml: &mut XmlBuilder, entry: &AccountEntry, counterparty: Option<&Bank>) {
-    let (indicator, family, agent_path) = match entry.direction {
-        Direction::Debit => ("DBIT", "ICDT", "RltdAgts/InstdAgt"),
-        Direction::Credit => ("CRDT", "RCDT", "RltdAgts/InstgAgt"),
+fn add_camt053_entry(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
+    let entry = &resolved.entry;
+    let (indicator, family) = match entry.direction {
+        Direction::Debit => ("DBIT", "ICDT"),
+        Direction::Credit => ("CRDT", "RCDT"),
     };
     let time = format_time(entry.time);
     xml.add_text("NtryRef", &entry.sequence.to_string());
     xml.add_amount(
+        "Amt",
         &entry.amount.format(entry.currency),
         entry.currency.as_str(),
     );
@@ -206,18 +201,5 @@ fn add_camt053_entry(xml: &mut XmlBuilder, entry: &AccountEntry, counterparty: O
         }
         xml.add_text("Prtry/Cd", entry.kind.as_str());
     });
-    xml.add_element("NtryDtls/TxDtls", |xml| {
-        xml.add_element("Refs", |xml| {
-            xml.add_uetr("UETR", entry.id);
-            xml.add_text("ClrSysRef", &derive_clearing_reference(entry));
-            xml.add_element("Prtry", |xml| {
-                xml.add_text("Tp", "TransferId");
-                xml.add_text("Ref", &format_compact_id(entry.id));
-            });
-        });
-        if let Some(bank) = counterparty {
-            xml.add_agent(agent_path, bank);
-        }
-        xml.add_text("RmtInf/Ustrd", entry.reference.as_str());
-    });
+    xml.add_element("NtryDtls", |xml| add_entry_details(xml, resolved));
 }

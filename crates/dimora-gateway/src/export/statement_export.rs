@@ -1,10 +1,11 @@
 //! Turns a range of an account's history into a statement file.
 
 use dimora_client::{ClientError, EntrySelection, PeriodReader, read_wall_clock};
-use dimora_types::{AccountEntry, Currency, MAX_PAGE_ENTRY_COUNT, Timestamp};
+use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, Timestamp};
 
 use super::statement::{StatementBuilder, StatementFormat, StatementSummary};
 use crate::banks::BankResolver;
+use crate::resolved_entry::{ResolvedEntry, resolve_entries};
 use crate::time::format_time;
 
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +29,7 @@ pub struct StatementExport {
     banks: BankResolver,
     period: PeriodReader,
     /// The entries of the first page, until they have been returned.
-    first_entries: Option<Vec<AccountEntry>>,
+    first_entries: Option<Vec<ResolvedEntry>>,
     /// `None` once the last chunk has been returned.
     builder: Option<StatementBuilder>,
 }
@@ -86,7 +87,7 @@ impl StatementExport {
         Ok(Self {
             banks: banks.clone(),
             period,
-            first_entries: Some(first_page.entries),
+            first_entries: Some(resolve_entries(banks, first_page.entries).await?),
             builder: Some(StatementBuilder::new(format, &summary)),
         })
     }
@@ -102,10 +103,13 @@ impl StatementExport {
                 builder.finish_statement();
                 return Ok(Some(builder.take_output()));
             }
-            None => self.period.read_page(MAX_PAGE_ENTRY_COUNT).await?.entries,
+            None => {
+                let page = self.period.read_page(MAX_PAGE_ENTRY_COUNT).await?;
+                resolve_entries(&self.banks, page.entries).await?
+            }
         };
         for entry in entries {
-            builder.add_entry(&entry, self.banks.get_counterparty(&entry).await?.as_ref());
+            builder.add_entry(&entry);
         }
         Ok(Some(self.builder.insert(builder).take_output()))
     }

@@ -1,7 +1,7 @@
 //! Builds an ISO 20022 document in chunks. All text is escaped.
 
-use dimora_types::{Bank, Timestamp, TransferId};
-use quick_xml::escape::escape;
+use dimora_types::{Bank, Digest, Timestamp, TransferId};
+use quick_xml::escape::{escape, partial_escape};
 use uuid::{Uuid, Variant, Version};
 
 use crate::time::format_time;
@@ -87,8 +87,22 @@ impl XmlBuilder {
         }
     }
 
-    pub fn add_amount(&mut self, amount: &str, currency: &str) {
-        self.add_line(&["<Amt Ccy=\"", currency, "\">", amount, "</Amt>"]);
+    pub fn add_amount(&mut self, name: &'static str, amount: &str, currency: &str) {
+        self.add_line(&[
+            "<", name, " Ccy=\"", currency, "\">", amount, "</", name, ">",
+        ]);
+    }
+
+    /// Adds `json` as supplementary data, which may be in any namespace.
+    pub fn add_supplementary_json(&mut self, json: &str) {
+        // JSON escapes every other character that XML cannot carry.
+        let json = json
+            .replace('\u{fffe}', "\\ufffe")
+            .replace('\u{ffff}', "\\uffff");
+        self.add_element("SplmtryData/Envlp", |xml| {
+            let start_tag = "<Details xmlns=\"urn:dimora:details:1\">";
+            xml.add_line(&[start_tag, &partial_escape(&json), "</Details>"]);
+        });
     }
 
     pub fn add_agent(&mut self, path: &'static str, bank: &Bank) {
@@ -126,6 +140,10 @@ impl XmlBuilder {
         self.output.extend(parts.iter().copied());
         self.output.push('\n');
     }
+}
+
+pub fn format_compact_digest(digest: Digest) -> String {
+    hex::encode(&digest.0[..16])
 }
 
 /// Returns the 32 hexadecimal digits of `id`, which fit a `Max35Text` and still parse as a UUID.

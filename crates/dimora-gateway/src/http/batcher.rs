@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use dimora_client::Client;
+use dimora_client::DetailsKeyring;
 use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, count_fitting_transfers};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -29,9 +29,9 @@ struct QueuedTransfer {
 pub struct Batcher(mpsc::UnboundedSender<QueuedTransfer>);
 
 impl Batcher {
-    pub fn start(client: Client) -> Self {
+    pub fn start(keyring: DetailsKeyring) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_batcher(client, receiver));
+        tokio::spawn(run_batcher(keyring, receiver));
         Self(sender)
     }
 
@@ -58,7 +58,7 @@ impl Batcher {
     }
 }
 
-async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTransfer>) {
+async fn run_batcher(keyring: DetailsKeyring, mut queue: mpsc::UnboundedReceiver<QueuedTransfer>) {
     let mut batch: Vec<QueuedTransfer> = Vec::new();
     // Unlike a sleep, an interval does not round each wait up to a second timer tick.
     let mut interval = tokio::time::interval(BATCH_INTERVAL);
@@ -71,17 +71,17 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedTr
         while !batch.is_empty() {
             let count = count_fitting_transfers(batch.iter().map(|queued| &queued.item.transfer));
             let rest = batch.split_off(count);
-            tokio::spawn(send_batch(client.clone(), batch));
+            tokio::spawn(send_batch(keyring.clone(), batch));
             batch = rest;
         }
         interval.tick().await;
     }
 }
 
-async fn send_batch(client: Client, batch: Vec<QueuedTransfer>) {
+async fn send_batch(keyring: DetailsKeyring, batch: Vec<QueuedTransfer>) {
     let transfers = batch.iter().map(|queued| queued.item.clone());
     let start = Instant::now();
-    let (reports, _) = send_and_report(&client, transfers.collect()).await;
+    let (reports, _) = send_and_report(&keyring, transfers.collect()).await;
     let ledger_time = start.elapsed();
     for (queued, report) in batch.into_iter().zip(reports) {
         // The caller may have disconnected.

@@ -111,7 +111,9 @@ impl From<SubmissionError> for ApiError {
     fn from(error: SubmissionError) -> Self {
         match error {
             SubmissionError::File(error) => error.into(),
-            SubmissionError::Lookup { source, .. } => source.into(),
+            SubmissionError::Lookup { source, .. } | SubmissionError::DetailsSecret(source) => {
+                source.into()
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::Client;
+use dimora_client::DetailsKeyring;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
@@ -49,13 +49,13 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// to finish, counted from the end of the last import or export.
 pub async fn serve(
     listener: TcpListener,
-    client: Client,
+    keyring: DetailsKeyring,
     token: Token,
     shutdown: impl Future<Output = ()>,
 ) {
-    let drain_timeout = client.timeout() + Duration::from_secs(1);
+    let drain_timeout = keyring.client().timeout() + Duration::from_secs(1);
     let (shutdown_sender, shutdown_receiver) = watch::channel(());
-    let gateway = Arc::new(Gateway::new(client, token, shutdown_receiver));
+    let gateway = Arc::new(Gateway::new(keyring, token, shutdown_receiver));
     let router = build_router(gateway.clone());
     let mut builder = http1::Builder::new();
     builder

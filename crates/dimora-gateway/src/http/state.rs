@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_client::Client;
+use dimora_client::{Client, DetailsKeyring};
 use dimora_types::BankId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -29,11 +29,11 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(client: Client, token: Token, shutdown: watch::Receiver<()>) -> Self {
-        client.connect();
+    pub fn new(keyring: DetailsKeyring, token: Token, shutdown: watch::Receiver<()>) -> Self {
+        keyring.client().connect();
         Self {
-            batcher: Batcher::start(client.clone()),
-            banks: BankResolver::new(client),
+            batcher: Batcher::start(keyring.clone()),
+            banks: BankResolver::new(keyring),
             token,
             pending_transfers: Limit::new("unanswered transfers", MAX_PENDING_TRANSFER_COUNT),
             files: Limit::new("concurrent file imports", MAX_FILE_COUNT),

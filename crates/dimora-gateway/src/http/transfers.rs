@@ -63,7 +63,7 @@ pub async fn send_transfer(
     let (report, receipt, ledger_time) = if option.receipt {
         // A receipt discloses its whole request, so this transfer is not batched with others.
         let start = Instant::now();
-        let (mut reports, answer) = send_and_report(gateway.client(), vec![item]).await;
+        let (mut reports, answer) = send_and_report(gateway.banks.keyring(), vec![item]).await;
         (
             reports.remove(0),
             option.select_receipt(answer.as_ref()),
@@ -126,7 +126,7 @@ pub async fn send_bulk_transfers(
     let start = Instant::now();
     let items = (transfers.into_iter().zip(&body.transfers))
         .map(|(transfer, body)| AmendableTransfer::new(transfer, &body.payee));
-    let (transfers, answer) = send_and_report(gateway.client(), items.collect()).await;
+    let (transfers, answer) = send_and_report(gateway.banks.keyring(), items.collect()).await;
     let ledger_time = start.elapsed();
     let mut counts = StatusCounts::default();
     transfers

@@ -326,6 +326,11 @@ pub enum Problem {
          it; send the original message, which pays at most once"
     )]
     UnidentifiedDuplicate,
+    #[error(
+        "its customer details exceed {} bytes as JSON; shorten the remittance information or the addresses",
+        dimora_types::MAX_DETAILS_BYTES
+    )]
+    DetailsTooLarge,
     #[error("the text exceeds {max_bytes} bytes")]
     TextTooLong { max_bytes: usize },
     #[error("control total {declared} does not match the transactions, which give {actual}")]

@@ -32,6 +32,8 @@ pub struct Instruction {
     /// A digest of what a repeat must share besides the payment details: the settlement day, and
     /// the customers of an ISO 20022 transaction.
     pub customer_digest: Option<u32>,
+    /// The customer details, as canonical JSON.
+    pub details: Option<String>,
     pub original: OriginalIds,
 }
 

@@ -62,6 +62,7 @@ pub struct PaymentFile {
     first_id: TransferId,
     has_undated_transfer: bool,
     has_all_dates: bool,
+    pub(super) has_details: bool,
     /// The dates that end last, and the position of their first transfer.
     pub(super) latest_dates: Option<(TimeRange, u64)>,
     pub(super) samples: Vec<Sample>,
@@ -87,6 +88,7 @@ impl PaymentFile {
         let mut transfer_count = 0;
         let mut first_id = None;
         let mut has_all_dates = true;
+        let mut has_details = false;
         let mut sample_rows = SampleRows::default();
         let encoding = options.encoding.and_then(|it| it.0);
         let mut latest_dates: Option<(TimeRange, u64)> = None;
@@ -109,6 +111,7 @@ impl PaymentFile {
             if instruction.dates.map(|it| it.end) > latest_dates.map(|it| it.0.end) {
                 latest_dates = instruction.dates.map(|dates| (dates, instruction.position));
             }
+            has_details |= instruction.details.is_some();
             has_all_dates &= instruction.dates.is_some();
             has_undated_transfer |= instruction.dates.is_none()
                 && get_id_time(instruction.id, instruction.id_form, now).is_none();
@@ -152,6 +155,7 @@ impl PaymentFile {
             first_id,
             has_undated_transfer,
             has_all_dates,
+            has_details,
             latest_dates,
             samples,
             ignored_columns,

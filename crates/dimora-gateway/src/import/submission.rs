@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_client::{Client, ClientError, read_wall_clock};
-use dimora_types::{Label, Timestamp, TransferId, measure_encoded_len};
+use dimora_client::{Client, ClientError, DetailsKeyring, read_wall_clock};
+use dimora_types::{Label, Timestamp, TransferId, compute_ciphertext_length, measure_encoded_len};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::error::{ImportError, Problem};
@@ -25,6 +25,8 @@ use crate::report::{StatusCounts, TransferReport, send_and_report};
 
 /// This many fit in a request, even with the longest references and all repeat checks.
 const REQUEST_TRANSFER_COUNT: usize = 1000;
+/// A request also ends at about the size that those transfers can have, which a slow link still carries.
+const REQUEST_DETAILS_BYTES: usize = 500_000;
 const MAX_PENDING_REQUEST_COUNT: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +35,8 @@ pub enum SubmissionError {
     File(#[from] ImportError),
     #[error("the lookup of bank {:?} failed", alias.as_str())]
     Lookup { alias: Label, source: ClientError },
+    #[error("the customer details cannot be encrypted")]
+    DetailsSecret(#[source] ClientError),
 }
 
 struct PendingRequest {
@@ -45,7 +49,7 @@ struct PendingRequest {
 }
 
 pub struct Submission {
-    client: Client,
+    keyring: DetailsKeyring,
     instructions: Box<dyn Iterator<Item = io::Result<Instruction>> + Send>,
     builder: TransferBuilder,
     pending_requests: VecDeque<PendingRequest>,
@@ -92,6 +96,11 @@ impl Submission {
             (task.await.map_err(io::Error::from).flatten()).map_err(ImportError::from)?;
         let (client, positions) = (banks.client(), file.agents.payee_positions());
         let find_problem = async {
+            if file.has_details {
+                let payees: Vec<_> = builder.payees.values().copied().collect();
+                let keyring = banks.keyring();
+                futures::try_join!(keyring.set_up_key(), keyring.get_keys(&payees))?;
+            }
             if format == FileFormat::Csv
                 && let Some(problem) =
                     find_ambiguous_payee(client, positions, &builder.payees).await?
@@ -107,12 +116,19 @@ impl Submission {
                     return Err(problem.at(format.get_location(position)).into());
                 }
                 Ok(None) => None,
+                Err(
+                    error @ (ClientError::DetailsSecretFile { .. }
+                    | ClientError::DetailsKeyMissing { .. }),
+                ) => return Err(SubmissionError::DetailsSecret(error)),
+                Err(error) if file.has_details => {
+                    Some(format!("the lookup of the details keys failed: {error}"))
+                }
                 Err(error) => Some(format!("the lookup of its ids failed: {error}")),
             },
             cause = cancellation => Some(cause.to_owned()),
         };
         let mut submission = Self {
-            client: banks.client().clone(),
+            keyring: banks.keyring().clone(),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
             builder,
             pending_requests: VecDeque::new(),
@@ -149,8 +165,11 @@ impl Submission {
         }
         let (instructions, reports) = if let Some(request) = self.pending_requests.pop_front() {
             let (reports, latency) = request.task.await?;
-            self.window_bytes =
-                compute_window_bytes(request.concurrent_bytes, latency, self.client.timeout());
+            self.window_bytes = compute_window_bytes(
+                request.concurrent_bytes,
+                latency,
+                self.keyring.client().timeout(),
+            );
             if reports.iter().any(|report| report.failure.is_some()) {
                 self.stop_sending("an earlier request got no receipt");
             }
@@ -172,8 +191,15 @@ impl Submission {
     }
 
     fn read_instructions(&mut self) -> io::Result<Option<Vec<Instruction>>> {
-        let instructions = self.instructions.by_ref().take(REQUEST_TRANSFER_COUNT);
-        let instructions = instructions.collect::<io::Result<Vec<_>>>()?;
+        let mut instructions = Vec::new();
+        let mut details_bytes = 0;
+        while instructions.len() < REQUEST_TRANSFER_COUNT
+            && details_bytes < REQUEST_DETAILS_BYTES
+            && let Some(instruction) = self.instructions.next().transpose()?
+        {
+            details_bytes += measure_sealed_details(&instruction);
+            instructions.push(instruction);
+        }
         Ok((!instructions.is_empty()).then_some(instructions))
     }
 
@@ -185,8 +211,9 @@ impl Submission {
         let byte_count = items
             .iter()
             .map(|it| measure_encoded_len(&it.transfer))
+            .chain(instructions.iter().map(measure_sealed_details))
             .sum();
-        let send = send_unless_suspended(self.client.clone(), items);
+        let send = send_unless_suspended(self.keyring.clone(), items);
         let unanswered_requests =
             (self.pending_requests.iter()).filter(|it| !it.task.is_finished());
         let concurrent_bytes = count_bytes(unanswered_requests) + byte_count;
@@ -201,6 +228,13 @@ impl Submission {
     }
 }
 
+fn measure_sealed_details(instruction: &Instruction) -> usize {
+    let reference_length = instruction.reference.as_bytes().len();
+    (instruction.details.as_ref()).map_or(0, |json| {
+        compute_ciphertext_length(json.len() + reference_length)
+    })
+}
+
 fn count_bytes<'a>(requests: impl Iterator<Item = &'a PendingRequest>) -> usize {
     requests.map(|request| request.byte_count).sum()
 }
@@ -213,13 +247,13 @@ fn compute_window_bytes(concurrent_bytes: usize, latency: Duration, timeout: Dur
 }
 
 async fn send_unless_suspended(
-    client: Client,
+    keyring: DetailsKeyring,
     items: Vec<AmendableTransfer>,
 ) -> Vec<TransferReport> {
     // Past the record limit, a time in the future would block the bank until then.
     let now = read_wall_clock();
     if items.iter().any(|item| item.transfer.created_at > now)
-        && let Some(report) = check_suspension(&client).await
+        && let Some(report) = check_suspension(keyring.client()).await
     {
         let copy_report = |item: &AmendableTransfer| TransferReport {
             id: item.transfer.id,
@@ -227,7 +261,7 @@ async fn send_unless_suspended(
         };
         return items.iter().map(copy_report).collect();
     }
-    send_and_report(&client, items).await.0
+    send_and_report(&keyring, items).await.0
 }
 
 /// Returns the report for transfers that are not sent, unless the bank is known not to be suspended.

@@ -68,6 +68,7 @@ impl TransferBuilder {
         let id_time = get_id_time(item.id, item.id_form, created_at);
         let mut transfer = AmendableTransfer::new(transfer, item.payee.as_str());
         transfer.is_due = ![self.options.created_at, id_time].contains(&Some(created_at));
+        transfer.details = (item.details.as_ref()).map(|json| json.as_bytes().into());
         transfer.is_digest_optional = self.format == FileFormat::Csv;
         transfer
     }

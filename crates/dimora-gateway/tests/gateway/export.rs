@@ -1,6 +1,8 @@
+use dimora_gateway::details::CustomerDetails;
 use dimora_gateway::export::*;
 use dimora_gateway::import::derive_text_id;
 use dimora_gateway::report::{StatusCounts, TransferReport};
+use dimora_gateway::resolved_entry::ResolvedEntry;
 use dimora_types::*;
 
 use crate::support::*;
@@ -8,7 +10,7 @@ use crate::support::*;
 const TIME: Timestamp = Timestamp(1_800_000_000_000);
 
 /// Removes indentation and line breaks.
-fn flatten_xml(xml: &str) -> String {
+pub fn flatten_xml(xml: &str) -> String {
     xml.lines().map(str::trim).collect()
 }
 
@@ -89,6 +91,13 @@ fn no_separator_exposes_a_formula() {
 }
 
 fn build_statement(format: StatementFormat) -> String {
+    build_statement_with_details(format, None)
+}
+
+pub fn build_statement_with_details(
+    format: StatementFormat,
+    details: Option<CustomerDetails>,
+) -> String {
     let owner = Bank {
         id: BankId(1),
         name: "A & B".parse().unwrap(),
@@ -129,8 +138,13 @@ fn build_statement(format: StatementFormat) -> String {
         kind: EntryKind::Reservation,
         ..entry.clone()
     };
-    builder.add_entry(&reservation, Some(&owner));
-    builder.add_entry(&entry, Some(&owner));
+    for entry in [reservation, entry] {
+        builder.add_entry(&ResolvedEntry {
+            entry,
+            counterparty: Some(owner.clone()),
+            details: details.clone().map(Ok),
+        });
+    }
     builder.finish_statement();
     builder.take_output()
 }

@@ -7,6 +7,7 @@ mod csv_readings;
 mod csv_table;
 mod csv_titles;
 mod csv_totals;
+mod customer_details;
 mod dates;
 mod encodings;
 mod export;

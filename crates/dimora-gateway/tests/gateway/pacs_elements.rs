@@ -52,7 +52,7 @@ fn element_that_changes_the_settlement_is_refused() {
 }
 
 #[test]
-fn harmless_elements_change_nothing() {
+fn harmless_elements_change_nothing_in_the_settlement() {
     let header = nest("SttlmInf/SttlmMtd", "CLRG") + &nest("BtchBookg", "true");
     let elements = [
         ("PmtTpInf/SvcLvl/Cd", "SEPA"),
@@ -65,11 +65,12 @@ fn harmless_elements_change_nothing() {
         ("RmtInf/Strd/RfrdDocInf/Nb", "7"),
     ];
     let elements = elements.map(|(path, text)| nest(path, text)).concat();
-    // The creditor's account is part of the customer digest, which has its own test.
+    // The creditor's account is part of the customer digest and the details, which have their own tests.
     let import_without_digest = |input| {
         let mut instructions = import_file(input);
         for instruction in &mut instructions {
             instruction.customer_digest = None;
+            instruction.details = None;
             instruction.original.content.clear();
         }
         instructions

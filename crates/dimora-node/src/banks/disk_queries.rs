@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use dimora_storage::{HistoryPage, Reader, StorageError};
 use dimora_types::{
-    AccountEntry, BankId, Currency, Digest, Direction, Height, HistoryRange, MAX_PAGE_ENTRY_COUNT,
-    Refusal, Timestamp,
+    AccountEntry, BankId, Currency, DetailsRequest, Digest, Direction, Height, HistoryRange,
+    MAX_PAGE_ENTRY_COUNT, Refusal, SealedDetails, Timestamp,
 };
 use tokio::sync::Semaphore;
 
@@ -64,6 +64,24 @@ impl DiskReader {
                 tracing::warn!(%error, "cannot read the answer to a query");
                 Err(Refusal::NotReady)
             })
+    }
+
+    pub async fn read_details(
+        &self,
+        member: &Member,
+        request: DetailsRequest,
+    ) -> Result<Vec<Option<Arc<SealedDetails>>>, Refusal> {
+        let mut items = Vec::new();
+        while items.len() < request.positions.len() {
+            let remainder = request.positions[items.len()..].to_vec();
+            let read_slice = move |reader: &Reader| {
+                let started_at = Instant::now();
+                let should_stop = || started_at.elapsed() >= TARGET_SLICE_TIME;
+                reader.read_details(request.bank, &remainder, should_stop)
+            };
+            items.extend(self.read(member, read_slice).await?);
+        }
+        Ok(items)
     }
 
     /// With a `direction` it omits the other entries.

@@ -264,6 +264,15 @@ impl QuerySession {
                         .map(Answer::FirstOperations)
                 })
             }
+            NodeQuery::Details(request) => {
+                authorize(Some(request.bank))?;
+                let heights = request.positions.iter().map(|position| position.height);
+                context.check_agreement(heights.max().unwrap_or_default())?;
+                self.spawn_query(id, quota, async move {
+                    let items = service.disk.read_details(&member, request).await;
+                    items.map(Answer::Details)
+                })
+            }
             NodeQuery::Ledger(query) => {
                 authorize(None)?;
                 let queries = self.ledger_queries.clone();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use dimora_transport::{TransportError, VersionRange};
 use dimora_types::{
-    AdminAction, Answer, BankId, ClientMessage, Currency, HistoryRange, NodeMessage, NodeQuery,
-    Operation, Refusal, SecretKey, Signature, SignedRequest, Submitter, UnsignedRequest,
+    AdminAction, Answer, BankId, ClientMessage, Currency, DetailsKey, DetailsRequest, HistoryRange,
+    NodeMessage, NodeQuery, Operation, Refusal, SealedDetails, SecretKey, Signature, SignedRequest,
+    Submitter, Transfer, UnsignedRequest,
 };
 use tokio::time::timeout;
 
@@ -107,6 +108,58 @@ async fn history_is_served_only_from_blocks_that_a_commit_certificate_covers() {
         bank.query(create_history_query(1, 1)).await.is_ok()
     })
     .await;
+}
+
+#[tokio::test]
+async fn details_are_served_only_to_their_payer_and_payee() {
+    let cluster = Cluster::start().await;
+    let key = DetailsKey {
+        number: 1,
+        public_key: [7; 32],
+    };
+    let details = Arc::new(SealedDetails {
+        payee_key_number: 1,
+        ..SealedDetails::from_random_bytes(10, |bytes| bytes.fill(5))
+    });
+    let transfer = Transfer {
+        details: Some(details.clone()),
+        ..create_transfer(2, 1)
+    };
+    for (bank, operation) in [
+        (2, Operation::SetDetailsKey(key)),
+        (1, Operation::Transfers(vec![transfer])),
+    ] {
+        let request = cluster
+            .spec
+            .sign_request(Submitter::Bank(BankId(bank)), &operation);
+        let mut connection = cluster.connect(1, get_bank_key(bank)).await;
+        connection.submit(request).await.unwrap();
+    }
+    let mut payee = cluster.connect(1, get_bank_key(2)).await;
+    let Ok(Answer::History(entries)) = payee.query(create_history_query(2, 1)).await else {
+        panic!("the payee has no entry");
+    };
+    let position = entries[0].extras.details.unwrap().position;
+    for (key_owner, bank, expected) in [
+        (1, 1, Ok(vec![Some(details.clone())])),
+        (2, 2, Ok(vec![Some(details.clone())])),
+        (3, 3, Ok(vec![None])),
+        (3, 2, Err(Refusal::NotAuthorized)),
+    ] {
+        let query = NodeQuery::Details(DetailsRequest {
+            bank: BankId(bank),
+            positions: vec![position],
+        });
+        let mut connection = cluster.connect(1, get_bank_key(key_owner)).await;
+        let items = connection.query(query).await.map(|answer| match answer {
+            Answer::Details(items) => items,
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(
+            items, expected,
+            "the key of bank {key_owner} for bank {bank}"
+        );
+    }
 }
 
 #[tokio::test]

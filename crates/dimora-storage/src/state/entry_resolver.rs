@@ -121,7 +121,7 @@ impl<'a> EntryResolver<'a> {
         })
     }
 
-    fn read_transfer(
+    pub fn read_transfer(
         &mut self,
         height: Height,
         source: TransferSource,

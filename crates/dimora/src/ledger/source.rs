@@ -79,6 +79,8 @@ impl SourceOptions {
             return self.open_directory(path, day, scope);
         }
         let options = ClientOptions {
+            details_secret: None,
+            secret_key: Default::default(),
             cluster: self.cluster,
             key: self.key.context("pass --key or --data")?,
             timeout: self.timeout,

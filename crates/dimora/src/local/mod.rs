@@ -1,5 +1,6 @@
 //! `dimora local`: a whole cluster on this machine, one process per node, for trials and tests.
 
+mod details_keys;
 mod layout;
 mod process;
 
@@ -15,6 +16,7 @@ use dimora_types::{ClusterFile, NodeId, Query, Role};
 use rustix::process::Signal;
 use serde_json::json;
 
+use self::details_keys::set_up_details_keys;
 use self::layout::Layout;
 use self::process::NodeProcess;
 use crate::exit::{CommandResult, ExitStatus};
@@ -89,6 +91,7 @@ async fn start_cluster(options: &StartOptions, output: Output) -> Result<()> {
     {
         print_diagnostic(format_args!("warning: a node is not voting yet:\n{node}"));
     }
+    set_up_details_keys(&layout, &cluster).await;
 
     let (cluster_path, key_path) = (layout.get_cluster_path(), layout.get_bank_key_path(1));
     let (cluster_path, key_path) = (cluster_path.display(), key_path.display());

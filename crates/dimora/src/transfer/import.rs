@@ -111,7 +111,8 @@ impl Command {
         let default_time = modified_at.unwrap_or(started_at);
         let prepare_submission = async {
             force_exit_after_interruption(ExitStatus::Unknown)?;
-            anyhow::Ok(Submission::prepare(&BankResolver::new(client), file, default_time).await?)
+            let banks = BankResolver::new(options.create_keyring(client)?);
+            anyhow::Ok(Submission::prepare(&banks, file, default_time).await?)
         };
         // Both waits poll one future, so that no signal is lost between them.
         let mut interruption = pin!(wait_for_interruption());

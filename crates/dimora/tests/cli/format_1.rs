@@ -283,7 +283,11 @@ fn payments_of_format_3_are_not_paid_again_in_another_form() {
     fixture.write_file("rewritten.csv", &rewritten);
     assert_eq!(import(3, "rewritten.csv"), 2);
     assert_eq!(import(1, "other-creditor.xml"), 4);
-    assert_eq!(import(1, "message.xml"), 4);
+    let repeat = fixture.run_as_bank(1, "transfer import message.xml --allow-old-file");
+    assert_eq!(
+        repeat.expect_json(4)["transfers"][0]["reason"],
+        "customers_unknown"
+    );
     assert_eq!([1, 3].map(|bank| fixture.get_balance(bank)), balances);
 }
 

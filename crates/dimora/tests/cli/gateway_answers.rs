@@ -5,7 +5,9 @@ use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use dimora_client::{Client, ClientConfig, ClusterContext, Signer, read_wall_clock};
+use dimora_client::{
+    Client, ClientConfig, ClusterContext, DetailsKeyring, Signer, read_wall_clock,
+};
 use dimora_gateway::account::AccountList;
 use dimora_gateway::banks::BankResolver;
 use dimora_gateway::http::{Token, bind_listener, serve};
@@ -39,6 +41,10 @@ pub fn create_client(fixture: &Fixture, signer: impl Signer) -> Client {
         ..ClientConfig::default()
     };
     Client::new(ClusterContext::new(cluster), signer, config).unwrap()
+}
+
+pub fn create_keyring(fixture: &Fixture, client: Client) -> DetailsKeyring {
+    DetailsKeyring::new(client, fixture.get_path("banks/details-1.secret"), None)
 }
 
 #[test]
@@ -232,7 +238,12 @@ async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
     );
     let token = Token::load_or_create(&fixture.get_path("token")).unwrap();
     let client = create_client_whose_request_fails(&fixture, 2);
-    tokio::spawn(serve(listener, client, token, std::future::pending()));
+    tokio::spawn(serve(
+        listener,
+        create_keyring(&fixture, client),
+        token,
+        std::future::pending(),
+    ));
 
     let authorization = format!("Bearer {}", fixture.read_file("token").trim());
     let body = json!({ "transfers": [repeat, build_transfer("B", "bank-2")] });
@@ -259,7 +270,10 @@ async fn failed_second_request_keeps_the_outcomes_of_an_import() {
     );
     // Row A is dated ahead, so the suspension is read first, and the third request dates A anew.
     let modified_at = now.saturating_add(Duration::from_hours(1));
-    let banks = BankResolver::new(create_client_whose_request_fails(&fixture, 3));
+    let banks = BankResolver::new(create_keyring(
+        &fixture,
+        create_client_whose_request_fails(&fixture, 3),
+    ));
     for expected in [["unknown", "settled"], ["settled", "settled"]] {
         let file = PaymentFile::read(text.as_bytes(), &ImportOptions::default()).unwrap();
         let mut submission = (Submission::prepare(&banks, file, modified_at).await).unwrap();

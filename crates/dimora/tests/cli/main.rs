@@ -5,6 +5,7 @@ mod admin_batch;
 mod bad_input;
 mod cluster_file;
 mod cursors;
+mod customer_details;
 mod deployment;
 mod example_client;
 mod fixture;

@@ -5,6 +5,7 @@ use std::io::BufRead;
 use dimora_types::Timestamp;
 use jiff::civil::Date;
 
+use super::details::DetailsCollector;
 use super::schema::{Block, Rule, find_customer_party, get_rule};
 use super::xml_events::{XmlEvent, XmlEventReader};
 use crate::import::date_text::parse_date;
@@ -32,6 +33,8 @@ pub struct Fields {
     fields: Vec<Field>,
     /// The values that identify the customers, each with its party's element.
     customer_values: Vec<(&'static str, String)>,
+    /// It is empty for a header.
+    pub details: DetailsCollector,
 }
 
 impl Fields {
@@ -87,6 +90,9 @@ impl Fields {
             && self.customer_values.len() < MAX_CUSTOMER_VALUE_COUNT
         {
             self.customer_values.push((party, text.to_owned()));
+        }
+        if matches!(block, Block::Pacs008Transaction | Block::Pacs009Transaction) {
+            self.details.add_element(path, text, currency.as_deref());
         }
         let rule = get_path_rule(block, path);
         let text = match (&rule, text.map(str::trim)) {

@@ -74,9 +74,11 @@ impl<'a> Message<'a> {
 
     pub fn add_transaction(
         &mut self,
-        fields: &Fields,
+        mut fields: Fields,
         position: u64,
     ) -> Result<(Instruction, Vec<AgentCheck>), Problem> {
+        let details = std::mem::take(&mut fields.details);
+        let fields = &fields;
         let amount = fields.get_field("IntrBkSttlmAmt").ok_or(Problem::Missing);
         let (amount, currency) = name_field("IntrBkSttlmAmt", amount.and_then(parse_amount))?;
         self.transaction_count += 1;
@@ -121,6 +123,8 @@ impl<'a> Message<'a> {
             original.content = self.describe_content(&original, settlement_day, fields, &reference);
         }
         let customers = join_customer_values(fields.iter_customer_values());
+        // Any other pacs.009 is a payment between banks.
+        let has_customers = original.get_message_type() == "pacs.008" || details.is_cover;
         let instruction = Instruction {
             position,
             id,
@@ -131,6 +135,11 @@ impl<'a> Message<'a> {
             reference,
             dates: TimeRange::find_earliest([self.dates, date]),
             customer_digest: Some(compute_repeat_digest(id, &customers, settlement_day)),
+            details: if has_customers {
+                details.into_json()?
+            } else {
+                None
+            },
             original,
         };
         Ok((instruction, checks))

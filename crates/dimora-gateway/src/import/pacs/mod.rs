@@ -6,6 +6,7 @@
 
 mod application_header;
 mod customers;
+mod details;
 mod envelope;
 mod fields;
 mod message;
@@ -153,7 +154,7 @@ where
                 ("/CdtTrfTxInf", Some(message)) => {
                     self.transaction_count += 1;
                     let position = self.transaction_count;
-                    let result = message.add_transaction(&read_fields(events, block)?, position);
+                    let result = message.add_transaction(read_fields(events, block)?, position);
                     let (instruction, mut checks) =
                         result.map_err(|problem| problem.at(Location::Transaction(position)))?;
                     checks.extend(self.envelope.list_checks(&instruction.payee));

@@ -54,6 +54,7 @@ pub fn parse_payment(
         reference: name_field("reference", normalize_reference(reference))?,
         dates: None,
         customer_digest: None,
+        details: None,
         original: OriginalIds {
             instruction_id: id_text.to_owned(),
             ..OriginalIds::default()

@@ -1,0 +1,194 @@
+//! A bank's details secret, and a cache of the members' keys in the ledger.
+//!
+//! Invariant: a key is in the secret file, durably, before it is sent to the ledger. A cached key or
+//! absence needs no expiry, because the ledger answers an outdated one with `stale_details_key`.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use dimora_types::{
+    BankId, DetailsKey, MAX_DETAILS_KEY_COUNT, Operation, Outcome, Query, SecretKey,
+};
+use futures::{StreamExt as _, TryStreamExt as _};
+
+use super::secret::{DetailsSecret, FIRST_KEY_NUMBER};
+use crate::client::Client;
+use crate::error::ClientError;
+
+const MAX_CONCURRENT_READ_COUNT: usize = 32;
+
+/// Seals and opens the customer details of one bank. Clones share their state.
+#[derive(Clone)]
+pub struct DetailsKeyring {
+    pub(super) client: Client,
+    secret_path: Arc<Path>,
+    /// What a new secret file starts with.
+    initial_secret: Arc<DetailsSecret>,
+    state: Arc<Mutex<State>>,
+    set_up_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+#[derive(Default)]
+struct State {
+    secret: Arc<DetailsSecret>,
+    /// The bank's key in the ledger, once it is known to be in `secret`.
+    own_key: Option<DetailsKey>,
+    /// At most one entry per registered bank.
+    keys: HashMap<BankId, Option<DetailsKey>>,
+}
+
+impl DetailsKeyring {
+    /// Reads nothing yet. A missing file at `secret_path` is derived from `signing_key`, so that all
+    /// processes with that key get the same first details key. Without `signing_key` it is random,
+    /// and must be copied to them.
+    pub fn new(client: Client, secret_path: PathBuf, signing_key: Option<&SecretKey>) -> Self {
+        let cluster = client.cluster();
+        let derive_secret = |key| DetailsSecret::derive_initial(key, cluster.cluster_id());
+        Self {
+            client,
+            secret_path: secret_path.into(),
+            initial_secret: Arc::new(signing_key.map(derive_secret).unwrap_or_default()),
+            state: Arc::default(),
+            set_up_lock: Arc::default(),
+        }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn secret_path(&self) -> &Path {
+        &self.secret_path
+    }
+
+    /// Returns the bank's key. If the ledger has none, it creates the secret file and registers the
+    /// first key. It never replaces a key that another process has registered.
+    pub async fn set_up_key(&self) -> Result<DetailsKey, ClientError> {
+        let _guard = self.set_up_lock.lock().await;
+        let own_key = self.lock_state().own_key;
+        if let Some(key) = own_key {
+            return Ok(key);
+        }
+        match self.read_own_key().await? {
+            Some(key) => self.adopt_key(key),
+            None => self.register_key(self.add_key(FIRST_KEY_NUMBER)?).await,
+        }
+    }
+
+    /// Adds the bank's next key to the secret file, so that the file can be copied to its other
+    /// processes before [`Self::register_key`]. A repeated call returns the same key.
+    ///
+    /// With `is_forced` the file may lack the current key, whose payments then stay unreadable.
+    pub async fn prepare_next_key(&self, is_forced: bool) -> Result<DetailsKey, ClientError> {
+        let current = self.read_own_key().await?;
+        if let Some(Err(error)) = current.map(|key| self.adopt_key(key))
+            && !is_forced
+        {
+            return Err(error);
+        }
+        self.add_key(current.map_or(FIRST_KEY_NUMBER, |key| key.number.saturating_add(1)))
+    }
+
+    /// Makes a prepared key the bank's current one, and returns the current one.
+    pub async fn register_key(&self, key: DetailsKey) -> Result<DetailsKey, ClientError> {
+        let answer = self.client.execute(&Operation::SetDetailsKey(key)).await?;
+        match answer.value {
+            Outcome::DetailsKeys(keys) if let [Some(current)] = keys[..] => self.adopt_key(current),
+            _ => Err(ClientError::InvalidAnswer(
+                "the ledger has not taken a details key",
+            )),
+        }
+    }
+
+    /// Returns the key of each of `banks`, and reads those that are not cached.
+    pub async fn get_keys(&self, banks: &[BankId]) -> Result<Vec<Option<DetailsKey>>, ClientError> {
+        let mut missing_banks = banks.to_vec();
+        missing_banks.retain(|bank| !self.lock_state().keys.contains_key(bank));
+        self.refresh_keys(missing_banks).await?;
+        let state = self.lock_state();
+        Ok(banks.iter().map(|bank| state.keys[bank]).collect())
+    }
+
+    pub(super) async fn refresh_keys(&self, mut banks: Vec<BankId>) -> Result<(), ClientError> {
+        banks.sort_unstable();
+        banks.dedup();
+        let pages: Vec<_> = (banks.chunks(MAX_DETAILS_KEY_COUNT).map(<[_]>::to_vec)).collect();
+        let reads = futures::stream::iter(pages).map(|banks| async move {
+            let keys = self.read_keys(banks.clone()).await?;
+            // If concurrent reads leave an older key, the next payment to that bank refreshes it.
+            self.lock_state().keys.extend(banks.into_iter().zip(keys));
+            Ok(())
+        });
+        (reads.buffer_unordered(MAX_CONCURRENT_READ_COUNT))
+            .try_collect()
+            .await
+    }
+
+    /// Like [`Self::set_up_key`], after the key may have changed.
+    pub(super) async fn refresh_own_key(&self) -> Result<DetailsKey, ClientError> {
+        self.lock_state().own_key = None;
+        self.set_up_key().await
+    }
+
+    pub(super) fn get_secret(&self) -> Arc<DetailsSecret> {
+        self.lock_state().secret.clone()
+    }
+
+    fn add_key(&self, number: u32) -> Result<DetailsKey, ClientError> {
+        let secret = self.add_key_to_file(number)?;
+        Ok(secret.derive_key(number).expect("the key was just added"))
+    }
+
+    fn add_key_to_file(&self, number: u32) -> Result<DetailsSecret, ClientError> {
+        DetailsSecret::add_key_to_file(&self.secret_path, number, &self.initial_secret)
+            .map_err(|cause| self.build_file_error(cause))
+    }
+
+    /// Reads the file again, since another process may have added `key`.
+    fn adopt_key(&self, key: DetailsKey) -> Result<DetailsKey, ClientError> {
+        let secret = DetailsSecret::read_file(&self.secret_path);
+        let mut secret = secret.map_err(|cause| self.build_file_error(cause))?;
+        if secret.get_content_secret().is_none()
+            && self.initial_secret.derive_key(key.number) == Some(key)
+        {
+            // The file outlasts a change of the signing key.
+            secret = self.add_key_to_file(key.number)?;
+        }
+        if secret.derive_key(key.number) != Some(key) {
+            return Err(ClientError::DetailsKeyMissing {
+                path: self.secret_path.clone(),
+                number: key.number,
+            });
+        }
+        let mut state = self.lock_state();
+        state.secret = Arc::new(secret);
+        state.own_key = Some(key);
+        Ok(key)
+    }
+
+    async fn read_own_key(&self) -> Result<Option<DetailsKey>, ClientError> {
+        Ok(self.read_keys(vec![self.client.bank()?]).await?[0])
+    }
+
+    async fn read_keys(&self, banks: Vec<BankId>) -> Result<Vec<Option<DetailsKey>>, ClientError> {
+        let bank_count = banks.len();
+        let extract_keys = |outcome: &Outcome| match outcome {
+            Outcome::DetailsKeys(keys) if keys.len() == bank_count => Some(keys.clone()),
+            _ => None,
+        };
+        let answer = self.client.read(Query::DetailsKeys(banks), extract_keys);
+        Ok(answer.await?.value)
+    }
+
+    fn build_file_error(&self, cause: std::io::Error) -> ClientError {
+        ClientError::DetailsSecretFile {
+            path: self.secret_path.clone(),
+            cause: cause.into(),
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

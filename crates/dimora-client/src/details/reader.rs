@@ -1,0 +1,156 @@
+//! Fetches and opens the details of account entries.
+//!
+//! Invariant: details count as unreadable only if f+1 nodes have sent the same bytes, and the secret
+//! file has the bank's current key. An outdated file is an error, so that no feed passes such a credit.
+
+use std::sync::Arc;
+
+use dimora_types::{
+    AccountEntry, Answer, DetailsRequest, Direction, NodeQuery, SealedDetails, TransferPosition,
+};
+use futures::future::BoxFuture;
+use futures::{FutureExt as _, StreamExt as _, TryStreamExt as _};
+use tokio::time::Instant;
+
+use super::cipher::{DetailsContent, PaymentContext, Recipient, map_in_parallel, open_details};
+use super::keyring::DetailsKeyring;
+use crate::agreement::PruningQuorum;
+use crate::error::ClientError;
+
+/// A page of the longest details has 330 kB.
+const PAGE_DETAILS_COUNT: usize = 64;
+const MAX_CONCURRENT_PAGE_COUNT: usize = 4;
+
+type Fetched = Result<Arc<SealedDetails>, UnreadableDetails>;
+type Opened = Result<DetailsContent, UnreadableDetails>;
+
+/// Why an entry's details cannot be shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnreadableDetails {
+    /// The payer has sent bytes that do not decrypt.
+    Invalid,
+    /// They are sealed to an earlier key that the secret file lacks.
+    KeyMissing,
+    /// The nodes have pruned them.
+    Pruned,
+}
+
+impl UnreadableDetails {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Invalid => "details_unreadable",
+            Self::KeyMissing => "details_key_missing",
+            Self::Pruned => "details_pruned",
+        }
+    }
+}
+
+impl DetailsKeyring {
+    /// Returns one item per entry of this bank, which is `None` if the entry has no details.
+    pub async fn read_details(
+        &self,
+        entries: &[AccountEntry],
+    ) -> Result<Vec<Option<Opened>>, ClientError> {
+        let pointers = entries.iter().filter_map(|entry| entry.extras.details);
+        let positions: Vec<_> = pointers.map(|pointer| pointer.position).collect();
+        if positions.is_empty() {
+            return Ok(vec![None; entries.len()]);
+        }
+        let pages: Vec<_> = (positions.chunks(PAGE_DETAILS_COUNT))
+            .map(|page| self.fetch_page(page))
+            .collect();
+        let pages = futures::stream::iter(pages).buffered(MAX_CONCURRENT_PAGE_COUNT);
+        let (own_key, fetched) = futures::try_join!(self.set_up_key(), pages.try_concat())?;
+        let sealed_entries = entries.iter().filter(|it| it.extras.details.is_some());
+        let items: Vec<_> = sealed_entries.cloned().zip(fetched).collect();
+        let has_later_key = |(entry, fetched): &(AccountEntry, Fetched)| {
+            (fetched.as_ref()).is_ok_and(|it| get_key_number(entry, it) > own_key.number)
+        };
+        if items.iter().any(has_later_key) {
+            self.refresh_own_key().await?;
+        }
+        let mut results = self.open_items(items).await?.into_iter();
+        let get_result = |entry: &AccountEntry| entry.extras.details.and_then(|_| results.next());
+        Ok(entries.iter().map(get_result).collect())
+    }
+
+    /// Nodes refuse a page if they have pruned any of it, so such a page is fetched in halves.
+    fn fetch_page<'a>(
+        &'a self,
+        positions: &'a [TransferPosition],
+    ) -> BoxFuture<'a, Result<Vec<Fetched>, ClientError>> {
+        async move {
+            let query = NodeQuery::Details(DetailsRequest {
+                bank: self.client.bank()?,
+                positions: positions.to_vec(),
+            });
+            let extract = |answer| match answer {
+                Answer::Details(items) => Some(items),
+                _ => None,
+            };
+            let deadline = Instant::now() + self.client.timeout();
+            let answer = (self.client)
+                .fetch_agreed_answer(query, extract, PruningQuorum::Conclusive, deadline)
+                .await;
+            match answer {
+                Ok(items) if items.len() == positions.len() => {
+                    let items = items.into_iter();
+                    Ok(items
+                        .map(|it| it.ok_or(UnreadableDetails::Invalid))
+                        .collect())
+                }
+                Ok(_) => Err(ClientError::InvalidAnswer(
+                    "the number of details differs from the number of positions",
+                )),
+                Err(error) if !error.is_pruned() => Err(error),
+                Err(_) if positions.len() == 1 => Ok(vec![Err(UnreadableDetails::Pruned)]),
+                Err(_) => {
+                    let (first_half, second_half) = positions.split_at(positions.len() / 2);
+                    let mut items = self.fetch_page(first_half).await?;
+                    items.extend(self.fetch_page(second_half).await?);
+                    Ok(items)
+                }
+            }
+        }
+        .boxed()
+    }
+
+    async fn open_items(
+        &self,
+        items: Vec<(AccountEntry, Fetched)>,
+    ) -> Result<Vec<Opened>, ClientError> {
+        let bank = self.client.bank()?;
+        let cluster_id = *self.client.cluster().cluster_id();
+        let keys = self.get_secret().derive_private_keys();
+        let open_item = move |(entry, fetched): (AccountEntry, Fetched)| {
+            let sealed = fetched?;
+            let key = keys.get(&get_key_number(&entry, &sealed));
+            let key = key.ok_or(UnreadableDetails::KeyMissing)?;
+            let counterparty = entry.counterparty.unwrap_or(bank);
+            let (payer, payee, recipient) = match entry.direction {
+                Direction::Debit => (bank, counterparty, Recipient::Payer),
+                Direction::Credit => (counterparty, bank, Recipient::Payee),
+            };
+            let context = PaymentContext {
+                cluster_id,
+                payer,
+                payee,
+                id: entry.id,
+                amount: entry.amount,
+                currency: entry.currency,
+            };
+            let hash = entry.extras.details.ok_or(UnreadableDetails::Invalid)?.hash;
+            open_details(key, recipient, &context, &hash, &sealed.ciphertext)
+                .ok_or(UnreadableDetails::Invalid)
+        };
+        map_in_parallel(items, open_item).await
+    }
+}
+
+/// Returns the number of the key with which the owner of `entry` opens `sealed`.
+fn get_key_number(entry: &AccountEntry, sealed: &SealedDetails) -> u32 {
+    match entry.direction {
+        Direction::Debit => sealed.payer_key_number,
+        Direction::Credit => sealed.payee_key_number,
+    }
+}

@@ -1,0 +1,216 @@
+//! The types that pacs.008.001.08 gives to customer details, which camt.053.001.08 shares.
+//!
+//! Each line of `schema.txt` is a type's name, its kind and its arguments. A child is
+//! `NAME:TYPE[|TYPE][:OCCURRENCE]`, with `?` if it is optional, and `*` or `+` and any limit if it
+//! may repeat.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use dimora_types::Currency;
+use regex::Regex;
+
+use super::element::{Element, Group};
+
+pub(super) const ROOT_TYPE: &str = "Details";
+const DATE_PATTERN: &str = "[1-9][0-9]{3}-[0-9]{2}-[0-9]{2}";
+const TIME_PATTERN: &str = r"T([01][0-9]|2[0-3])(:[0-5][0-9]){2}(\.[0-9]+)?";
+const OFFSET_PATTERN: &str = "(Z|[+-]((0[0-9]|1[0-3]):[0-5][0-9]|14:00))?";
+
+static TYPES: LazyLock<HashMap<&str, Type>> =
+    LazyLock::new(|| include_str!("schema.txt").lines().map(parse_type).collect());
+
+enum Type {
+    Group {
+        children: Vec<Child>,
+        is_choice: bool,
+    },
+    Text {
+        max_length: usize,
+    },
+    Pattern(Regex),
+    /// The pattern starts with a date.
+    Date(Regex),
+    Decimal {
+        digit_count: usize,
+        decimal_count: usize,
+    },
+    Amount,
+}
+
+struct Child {
+    name: &'static str,
+    type_names: &'static str,
+    is_required: bool,
+    max_count: usize,
+}
+
+impl Child {
+    /// `Dbtr` and `Cdtr` are parties in pacs.008, and agents in pacs.009.
+    fn select_type(&self, element: &Element) -> &'static str {
+        match self.type_names.split_once('|') {
+            Some((_, agent)) if element.get_child("FinInstnId").is_some() => agent,
+            Some((party, _)) => party,
+            None => self.type_names,
+        }
+    }
+}
+
+fn parse_type(line: &'static str) -> (&'static str, Type) {
+    let words: Vec<_> = line.split(' ').collect();
+    let compile =
+        |pattern: &str| Regex::new(&format!("^({pattern})$")).expect("the table is valid");
+    let parse_number = |index: usize| words[index].parse().expect("the table is valid");
+    let definition = match words[1] {
+        "text" => Type::Text {
+            max_length: parse_number(2),
+        },
+        "pattern" => Type::Pattern(compile(words[2])),
+        "date" => Type::Date(compile(&[DATE_PATTERN, OFFSET_PATTERN].concat())),
+        "dateTime" => Type::Date(compile(
+            &[DATE_PATTERN, TIME_PATTERN, OFFSET_PATTERN].concat(),
+        )),
+        "decimal" => Type::Decimal {
+            digit_count: parse_number(2),
+            decimal_count: parse_number(3),
+        },
+        "amount" => Type::Amount,
+        kind => Type::Group {
+            children: words[2..].iter().copied().map(parse_child).collect(),
+            is_choice: kind == "choice",
+        },
+    };
+    (words[0], definition)
+}
+
+fn parse_child(text: &'static str) -> Child {
+    let parts: Vec<_> = text.split(':').collect();
+    let occurrence = parts.get(2).copied().unwrap_or_default();
+    let limit = occurrence.strip_prefix(['*', '+']);
+    Child {
+        name: parts[0],
+        type_names: parts[1],
+        is_required: !occurrence.starts_with(['?', '*']),
+        max_count: limit.map_or(1, |limit| limit.parse().unwrap_or(usize::MAX)),
+    }
+}
+
+fn list_children(type_name: &str) -> &'static [Child] {
+    match TYPES.get(type_name) {
+        Some(Type::Group { children, .. }) => children,
+        _ => &[],
+    }
+}
+
+/// Returns the name, the value and the type of each child of `element` that the type has, in the schema's
+/// order. A type of `None` stands for the root. An amount has the type `None` in the result.
+pub(crate) fn list_child_elements<'a>(
+    element: &'a Element,
+    type_name: Option<&str>,
+) -> Vec<(&'static str, &'a Element, Option<&'static str>)> {
+    let mut items = Vec::new();
+    for child in list_children(type_name.unwrap_or(ROOT_TYPE)) {
+        for item in element
+            .get_child(child.name)
+            .map_or(&[][..], Element::list_occurrences)
+        {
+            let type_name = child.select_type(item);
+            let is_amount = matches!(TYPES[type_name], Type::Amount);
+            items.push((child.name, item, (!is_amount).then_some(type_name)));
+        }
+    }
+    items
+}
+
+/// Makes each element that may repeat a list.
+pub(super) fn normalize_element(group: &mut Group, type_name: &str) {
+    for child in list_children(type_name) {
+        let Some(element) = group.get_mut(child.name) else {
+            continue;
+        };
+        if child.max_count > 1 && !matches!(element, Element::List(_)) {
+            *element = Element::List(vec![element.clone()]);
+        }
+        let items = match element {
+            Element::List(items) => items.as_mut_slice(),
+            single => std::slice::from_mut(single),
+        };
+        for item in items {
+            let type_name = child.select_type(item);
+            if let Element::Group(group) = item {
+                normalize_element(group, type_name);
+            }
+        }
+    }
+}
+
+/// Returns `element` without its invalid parts, if the rest is valid.
+pub(super) fn select_valid_parts(element: &Element, type_name: &str) -> Option<Element> {
+    let (children, is_choice, group) = match (&TYPES[type_name], element) {
+        (
+            Type::Group {
+                children,
+                is_choice,
+            },
+            Element::Group(group),
+        ) => (children, *is_choice, group),
+        (definition, Element::Text(text)) if is_valid_text(definition, text) => {
+            return Some(element.clone());
+        }
+        _ => return None,
+    };
+    let mut valid = Group::new();
+    for child in children {
+        let items = group
+            .get(child.name)
+            .map_or(&[][..], Element::list_occurrences);
+        for item in items.iter().take(child.max_count) {
+            if let Some(item) = select_valid_parts(item, child.select_type(item)) {
+                item.add_to_group(&mut valid, child.name);
+            }
+        }
+        if child.is_required && !is_choice && !valid.contains_key(child.name) {
+            return None;
+        }
+    }
+    (!is_choice || valid.len() == 1).then_some(Element::Group(valid))
+}
+
+fn is_valid_text(definition: &Type, text: &str) -> bool {
+    let is_xml_character = |it: char| {
+        matches!(it, '\n' | '\t') || !(it.is_control() || matches!(it, '\u{fffe}' | '\u{ffff}'))
+    };
+    match definition {
+        Type::Group { .. } => false,
+        Type::Text { max_length } => {
+            (1..=*max_length).contains(&text.chars().count()) && text.chars().all(is_xml_character)
+        }
+        Type::Pattern(pattern) => pattern.is_match(text),
+        Type::Date(pattern) => {
+            pattern.is_match(text)
+                && text[.."2027-01-31".len()]
+                    .parse::<jiff::civil::Date>()
+                    .is_ok()
+        }
+        Type::Decimal {
+            digit_count,
+            decimal_count,
+        } => is_decimal(text, *digit_count, *decimal_count),
+        Type::Amount => (text.split_once(' ')).is_some_and(|(number, code)| {
+            is_decimal(number, 18, 5)
+                && code.parse::<Currency>().is_ok()
+                && code == code.to_uppercase()
+        }),
+    }
+}
+
+fn is_decimal(text: &str, digit_count: usize, decimal_count: usize) -> bool {
+    let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
+    !integer.is_empty()
+        && integer
+            .bytes()
+            .chain(fraction.bytes())
+            .all(|byte| byte.is_ascii_digit())
+        && fraction.len() <= decimal_count
+        && integer.len() + fraction.len() <= digit_count
+}
