@@ -4,7 +4,7 @@
 //! is needed, because every short id with a word may be a date in some language.
 
 use super::value::{Decimal, is_word};
-use crate::import::is_digits;
+use crate::import::words::is_digits;
 
 /// A spreadsheet counts days from 1900, so a date's serial number has this many digits.
 const MAX_SERIAL_DIGIT_COUNT: usize = 5;

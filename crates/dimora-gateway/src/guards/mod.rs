@@ -24,7 +24,7 @@ use encoding_rs::{Encoding, UTF_8};
 pub use self::clashes::GuardClashes;
 use self::form::Form;
 use self::value::{Decimal, IdValue, MAX_EXACT_DIGIT_COUNT};
-use crate::import::is_uuid;
+use crate::import::instruction::is_uuid;
 
 /// The value guard, and the form guard.
 pub type Guards = [Option<Guard>; 2];

@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use encoding_rs::Encoding;
 
 use super::form::{Form, is_year};
-use crate::import::is_digits;
+use crate::import::words::is_digits;
 
 /// A spreadsheet keeps this many significant digits of a number, and Excel zeroes the others.
 pub(super) const MAX_EXACT_DIGIT_COUNT: usize = 15;

@@ -5,12 +5,12 @@ use dimora_types::{Label, Timestamp};
 
 use super::application_header::is_set;
 use super::schema::{find_message_type, is_readable_type};
-use crate::import::ImportOptions;
 use crate::import::agent_check::{AgentCheck, Party};
 use crate::import::csv::validate::stop_phrases::is_stop_phrase;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{Problem, name_field};
 use crate::import::number::normalize_xml_number;
+use crate::import::options::ImportOptions;
 use crate::import::units::SCALE_WORDS;
 use crate::import::words::{is_listed, split_words};
 

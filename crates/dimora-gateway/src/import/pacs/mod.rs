@@ -24,10 +24,10 @@ use self::fields::read_fields;
 use self::message::Message;
 use self::schema::{Block, UNKNOWN_ELEMENT, find_message_type, is_readable_type};
 use self::xml_events::{XmlEvent, XmlEventReader};
-use super::ImportOptions;
 use super::agent_check::AgentCheck;
 use super::error::{ImportError, Location, Problem, name_field};
 use super::instruction::Instruction;
+use super::options::ImportOptions;
 
 const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FIToFICstmrCdtTrf", "pacs.008", Block::Pacs008Transaction),
