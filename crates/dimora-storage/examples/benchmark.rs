@@ -77,6 +77,8 @@ struct Workload<'a> {
     cluster: TestCluster,
     cumulative_weights: Vec<f64>,
     next_id: u128,
+    /// The first id of each block of [`Self::store_ids`].
+    stored_ids: Vec<u128>,
     last_block: Option<Arc<Block>>,
 }
 
@@ -122,6 +124,7 @@ impl Workload<'_> {
         while self.next_id - FIRST_ORDERED_ID < id_count.into() {
             let (bank, time, first_id) = (BankId(1), self.get_time(), self.next_id + 1);
             self.next_id += 5000;
+            self.stored_ids.push(first_id);
             let create = |id: u128| Transfer::new(id.into(), bank, Amount(0), Currency::EUR, time);
             let request =
                 self.wrap_transfers(bank, (first_id..=self.next_id).map(create).collect())?;
@@ -176,6 +179,20 @@ impl Workload<'_> {
         let requests = requests.collect::<Result<_>>()?;
         Ok(self.append_block(requests))
     }
+
+    /// Fails unless the index finds one id of each stored block, and none that is not stored.
+    fn check_stored_ids(&self, store: &mut Store) -> Result<()> {
+        let mut count_records =
+            |id: u128| -> Result<usize> { Ok(store.executor.find_records(id.into(), 1..2)?.len()) };
+        for &id in &self.stored_ids {
+            ensure!(count_records(id)? == 1, "the stored id {id} is not found");
+            ensure!(
+                count_records(id - FIRST_ORDERED_ID)? == 0,
+                "an id that is not stored is found"
+            );
+        }
+        Ok(())
+    }
 }
 
 fn main() -> Result<()> {
@@ -196,6 +213,7 @@ fn main() -> Result<()> {
         cluster,
         cumulative_weights,
         next_id: FIRST_ORDERED_ID,
+        stored_ids: Vec::new(),
         last_block: None,
     };
     let options = StoreOptions {
@@ -230,6 +248,7 @@ fn main() -> Result<()> {
         let start = Instant::now();
         store = Store::open_directory(directory.path(), &cluster, options.clone())?;
         println!("  restart {:.0?}", start.elapsed());
+        workload.check_stored_ids(&mut store)?;
         print_disk_usage(directory.path(), total_count)?;
     }
     Ok(())

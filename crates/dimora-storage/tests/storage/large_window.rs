@@ -150,6 +150,16 @@ fn every_id_survives_many_sweeps_and_restarts() {
     }
 }
 
+/// A filter is built in parts of 32,768 ids, and each of the two shards has more.
+#[test]
+fn every_id_is_found_in_a_filter_of_several_partitions() {
+    let window = Window::create(100_000, false);
+    window.remove_id_runs();
+    let mut store = window.open_store().unwrap();
+    assert_eq!(window.list_id_runs().len(), 2);
+    window.check_all_ids(&mut store);
+}
+
 /// A lookup skips a recent run in the shards that a sweep has passed, so every step must be checked.
 #[test]
 fn every_id_is_found_after_every_step_of_a_sweep() {
