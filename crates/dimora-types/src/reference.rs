@@ -22,9 +22,17 @@ const LONG_LENGTH_MARKER: u8 = 255;
 const INLINE_BYTES: usize = 64;
 
 /// Up to 140 characters that are safe to print on a terminal and to embed in XML.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, Hash)]
 pub struct Reference(SmallVec<[u8; INLINE_BYTES]>);
 implement_text_serde!(Reference);
+
+/// The derived implementation copies byte by byte.
+impl Clone for Reference {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReferenceError {

@@ -29,4 +29,5 @@ mod pruned_rebuild;
 mod request_index;
 mod restore;
 mod script;
+mod sealing;
 mod verify;
