@@ -9,8 +9,7 @@ use std::time::{Duration, Instant};
 
 use dimora_ledger::testing::TestCluster;
 use dimora_ledger::{
-    Ledger, LedgerStore, MAX_PENDING_COUNT, PageRecords, Posting, PostingSink, RecordLocation,
-    TransferSource,
+    Ledger, LedgerStore, MAX_PENDING_COUNT, PageRecords, Posting, RecordLocation, TransferSource,
 };
 use dimora_types::*;
 
@@ -48,13 +47,11 @@ impl LedgerStore for EmptyStore {
         Ok(Vec::new())
     }
 
-    fn put_evidence(&mut self, _: View, _: &Evidence) {}
-}
-
-impl PostingSink for EmptyStore {
     fn append_posting(&mut self, posting: &Posting<'_>) {
         black_box(posting);
     }
+
+    fn put_evidence(&mut self, _: View, _: &Evidence) {}
 }
 
 /// Draws a bank with a weight near 1 / rank.

@@ -9,7 +9,7 @@ use dimora_types::{
 };
 
 use crate::id_log::{PageRecords, RecordLocation, decode_id_page};
-use crate::store::{LedgerStore, Posting, PostingSink, TransferSource};
+use crate::store::{LedgerStore, Posting, TransferSource};
 
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore {
@@ -85,12 +85,6 @@ impl LedgerStore for MemoryStore {
         Ok(self.pages.read_page(page_number))
     }
 
-    fn put_evidence(&mut self, view: View, evidence: &Evidence) {
-        self.evidence.insert(view, evidence.clone());
-    }
-}
-
-impl PostingSink for MemoryStore {
     fn append_posting(&mut self, posting: &Posting<'_>) {
         for direction in [Direction::Debit, Direction::Credit] {
             if let Some((bank, entry)) = posting.to_entry(direction) {
@@ -100,5 +94,9 @@ impl PostingSink for MemoryStore {
                     .push(entry);
             }
         }
+    }
+
+    fn put_evidence(&mut self, view: View, evidence: &Evidence) {
+        self.evidence.insert(view, evidence.clone());
     }
 }

@@ -53,9 +53,6 @@ struct Arguments {
     /// Drops the files from the page cache every second while transfers are measured.
     #[arg(long)]
     evict_cache: bool,
-    /// Executes this many blocks at a time, as a node does with a backlog.
-    #[arg(long, default_value_t = 1)]
-    queued_block_count: usize,
     /// Does all work on the calling thread, the two syncs of a group commit too.
     #[arg(long)]
     single_thread: bool,
@@ -168,10 +165,9 @@ impl Workload<'_> {
             .get_bank(payer)
             .context("unknown bank")?
             .public_key;
-        let request = UnsignedRequest::with_nonce(
+        let request = UnsignedRequest::new(
             Submitter::Bank(payer),
             key,
-            [0; 8],
             &Operation::Transfers(transfers),
         )?;
         Ok(Arc::new(request.with_signature(Signature([0; 64]))))
@@ -291,10 +287,7 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
         });
     let mut maintenance = Maintenance::new(store.reader.clone(), retention.unwrap_or_default())?;
     let background_start = read_background_cpu_time()?;
-    let block_count =
-        transfer_count / (arguments.transfers_per_request * arguments.requests_per_block);
-    let (mut queued_blocks, mut execution_time) = (Vec::new(), Duration::ZERO);
-    for number in 1..=block_count {
+    for _ in 0..transfer_count / (arguments.transfers_per_request * arguments.requests_per_block) {
         let block = workload.build_block()?;
         if !arguments.skip_log {
             let (blocks, journal_records) =
@@ -311,14 +304,19 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
             commit_times.push(start.elapsed());
             maintenance.process_sealed_segments()?;
         }
-        queued_blocks.push(block);
-        if queued_blocks.len() == arguments.queued_block_count || number == block_count {
-            execution_time += execute_blocks(store, &queued_blocks, &mut execution_times)?;
-            queued_blocks.clear();
+        let start = Instant::now();
+        let executed = store.executor.execute(&block)?;
+        execution_times.push(start.elapsed());
+        let is_expected =
+            |result: &TransferResult| !result.is_duplicate && result.status.is_success();
+        for outcome in executed.outcomes.iter().map(|result| &result.outcome) {
+            let is_right =
+                matches!(outcome, Outcome::Transfers(all) if all.iter().all(is_expected));
+            ensure!(is_right, "unexpected outcome {outcome:?}");
         }
     }
     let divide = |time: Duration| time.as_nanos() / u128::from(transfer_count);
-    let execution_ns = divide(execution_time);
+    let execution_ns = divide(execution_times.iter().sum());
     let background_ns = divide(read_background_cpu_time()? - background_start);
     println!("  per transfer: execution {execution_ns} ns, background CPU {background_ns} ns");
     print_latency("block execution", execution_times);
@@ -336,40 +334,6 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
         .unwrap_or_default();
     println!("  peak memory {}", peak.trim());
     Ok(())
-}
-
-/// Returns the elapsed time, and appends each block's time from its start to its result.
-fn execute_blocks(
-    store: &mut Store,
-    blocks: &[Arc<Block>],
-    block_times: &mut Vec<Duration>,
-) -> Result<Duration> {
-    let (sender, results) = std::sync::mpsc::channel();
-    let start = Instant::now();
-    for (index, block) in blocks.iter().enumerate() {
-        let block_start = Instant::now();
-        if let Some(next_block) = blocks.get(index + 1) {
-            store.executor.announce_block(next_block);
-        }
-        store
-            .executor
-            .apply_block(block, index + 1 < blocks.len())?;
-        let sender = sender.clone();
-        (store.executor).deliver_block(move |it| drop(sender.send((it, block_start.elapsed()))))?;
-        store.executor.finish_block()?;
-    }
-    store.executor.wait_for_sealing()?;
-    let elapsed = start.elapsed();
-    let is_expected = |result: &TransferResult| !result.is_duplicate && result.status.is_success();
-    for (executed, block_time) in results.try_iter() {
-        block_times.push(block_time);
-        for outcome in executed.outcomes.iter().map(|result| &result.outcome) {
-            let is_right =
-                matches!(outcome, Outcome::Transfers(all) if all.iter().all(is_expected));
-            ensure!(is_right, "unexpected outcome {outcome:?}");
-        }
-    }
-    Ok(elapsed)
 }
 
 fn measure_history(reader: &Reader, bank: BankId, stored_count: u64) -> Result<()> {

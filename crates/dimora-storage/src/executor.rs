@@ -19,7 +19,6 @@ use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
 use crate::log::LogReader;
-use crate::sealing::{AppliedBlock, Sealer, UnsealedBlock, is_worth_a_thread};
 use crate::state::{FlushedLogs, SharedState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
 
@@ -40,7 +39,6 @@ pub struct Executor {
     transfers_since_checkpoint: u64,
     running_checkpoint: Option<JobHandle<FlushedLogs>>,
     checkpoint_worker: Worker,
-    sealer: Sealer,
     has_failed: bool,
 }
 
@@ -58,14 +56,12 @@ impl Executor {
             transfers_since_checkpoint: 0,
             running_checkpoint: None,
             checkpoint_worker: Worker::start("storage-flush", source.options.uses_threads)?,
-            sealer: Sealer::start(source.options.uses_threads)?,
             source,
             has_failed: false,
         })
     }
 
-    /// The state after the last executed block. After [`Self::apply_block`], its state hash, a snapshot
-    /// and an extract need [`Self::wait_for_sealing`].
+    /// The state after the last executed block.
     pub fn ledger(&self) -> &Ledger {
         &self.state.ledger
     }
@@ -128,42 +124,8 @@ impl Executor {
         self.state.ids.announce_block(block);
     }
 
-    /// [`Self::execute`] without [`Self::finish_block`], which must follow.
-    pub(crate) fn compute_result(&mut self, block: &Block) -> Result<ExecutedBlock> {
-        self.run_next_block(block, |executor| executor.execute_once(block))
-    }
-
-    /// The first stage of [`Self::execute`]. [`Self::deliver_block`] and [`Self::finish_block`] must
-    /// follow. If a large block `has_successor`, its hashes are left to another thread.
-    pub fn apply_block(&mut self, block: &Arc<Block>, has_successor: bool) -> Result<()> {
-        let applied = match has_successor && is_worth_a_thread(block) {
-            true => AppliedBlock::Unsealed(self.run_next_block(block, |it| it.apply_once(block))?),
-            false => AppliedBlock::Sealed(self.compute_result(block)?),
-        };
-        self.sealer.push_block(applied);
-        Ok(())
-    }
-
-    /// Passes the result of the applied block to `deliver`, in the order of the blocks, at once or on
-    /// the thread that seals it.
-    pub fn deliver_block(
-        &mut self,
-        deliver: impl FnOnce(ExecutedBlock) + Send + 'static,
-    ) -> Result<()> {
-        self.sealer.deliver_block(&mut self.state.ledger, deliver)
-    }
-
-    /// Returns once every applied block is sealed. One without [`Self::deliver_block`] is not delivered.
-    pub fn wait_for_sealing(&mut self) -> Result<()> {
-        self.sealer.finish_sealing(&mut self.state.ledger)
-    }
-
-    /// Runs `step` once the state is that of the parent of `block`.
-    fn run_next_block<T>(
-        &mut self,
-        block: &Block,
-        step: impl Fn(&mut Self) -> Result<T>,
-    ) -> Result<T> {
+    /// The part of [`Self::execute`] for which a reply waits. [`Self::finish_block`] must follow.
+    pub fn compute_result(&mut self, block: &Block) -> Result<ExecutedBlock> {
         let parent_height = block.height().saturating_sub(1);
         self.run_step(|executor| {
             if executor.ledger().height() < parent_height
@@ -172,7 +134,7 @@ impl Executor {
             {
                 return Ok(None);
             }
-            step(executor).map(Some)
+            executor.execute_once(block).map(Some)
         })?
         .ok_or_else(|| StorageError::AwaitingRepair(self.ledger().height() + 1))
     }
@@ -227,14 +189,12 @@ impl Executor {
     }
 
     pub(crate) fn wait_for_background_work(&mut self) -> Result<()> {
-        self.wait_for_sealing()?;
         self.wait_for_checkpoint()?;
         self.state.wait_for_history()
     }
 
     /// Returns false at a block that is damaged, or in an archive that hangs. A damaged index is an error.
     fn replay_blocks(&mut self, last_height: Height) -> Result<bool> {
-        self.wait_for_sealing()?;
         if !self.reopen_state()? {
             self.state.shared.damage.set_awaited_height(Some(1));
             return Ok(false);
@@ -271,36 +231,16 @@ impl Executor {
     }
 
     fn execute_once(&mut self, block: &Block) -> Result<ExecutedBlock> {
-        self.wait_for_sealing()?;
         let previous_count = self.state.ids.active_record_count();
         let outcomes = self.state.execute_block(block)?;
-        self.count_work(block, &outcomes, previous_count);
-        let ledger = &self.state.ledger;
-        let executed = ExecutedBlock::new(block, ledger.time(), ledger.state_hash(), outcomes);
+        // Expiries and the compaction of the id log write records without a request.
+        let record_count = self.state.ids.active_record_count() - previous_count;
+        self.transfers_since_checkpoint += count_operations(block, &outcomes).max(record_count);
+        let executed = ExecutedBlock::new(block, &self.state.ledger, outcomes);
         if let Some(headers) = &self.headers {
             headers.insert(executed.header);
         }
         Ok(executed)
-    }
-
-    fn apply_once(&mut self, block: &Arc<Block>) -> Result<Box<UnsealedBlock>> {
-        let previous_count = self.state.ids.active_record_count();
-        let (outcomes, changes) = self.state.apply_block(block)?;
-        self.count_work(block, &outcomes, previous_count);
-        Ok(Box::new(UnsealedBlock {
-            block: block.clone(),
-            outcomes,
-            changes,
-            history_queue: self.state.history_queue().clone(),
-            headers: self.headers.clone(),
-        }))
-    }
-
-    /// `previous_count` is the number of active records before `block`.
-    fn count_work(&mut self, block: &Block, outcomes: &[Outcome], previous_count: u64) {
-        // Expiries and the compaction of the id log write records without a request.
-        let record_count = self.state.ids.active_record_count() - previous_count;
-        self.transfers_since_checkpoint += count_operations(block, outcomes).max(record_count);
     }
 
     fn maintain_state(&mut self) -> Result<()> {
@@ -326,7 +266,6 @@ impl Executor {
 
     /// Waits for the previous checkpoint first, which bounds the memory when the disk is slow.
     fn start_checkpoint(&mut self) -> Result<()> {
-        self.wait_for_sealing()?;
         self.wait_for_checkpoint()?;
         let job = self.state.start_checkpoint();
         let (headers, log) = (self.headers.clone(), self.log.clone());
@@ -353,7 +292,6 @@ impl Executor {
 
     fn discard_state(&mut self, damage: StorageError) -> Result<()> {
         tracing::warn!("an id index is damaged; building it again");
-        self.wait_for_sealing()?;
         self.state.ids.stop_merges();
         // The state is read from the directory next, so damage that the job has met does not matter.
         if let Some(handle) = self.running_checkpoint.take() {

@@ -28,7 +28,6 @@ mod owner_key;
 mod reader;
 mod record;
 mod recovery;
-mod sealing;
 mod staging;
 mod state;
 mod store;

@@ -3,9 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use dimora_ledger::{
-    Ledger, LedgerStore, PageRecords, Posting, PostingSink, RecordLocation, TransferSource,
-};
+use dimora_ledger::{Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource};
 use dimora_types::{
     AdminAction, Batch, Block, ClusterFile, Directory, Evidence, NodeId, Operation, Signed,
     SignedRequest, Submitter, TransferKey, TransferRecord, View,
@@ -109,9 +107,7 @@ impl LedgerStore for EmptyStore {
 
     fn put_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
 
-    fn put_evidence(&mut self, _: View, _: &Evidence) {}
-}
-
-impl PostingSink for EmptyStore {
     fn append_posting(&mut self, _: &Posting<'_>) {}
+
+    fn put_evidence(&mut self, _: View, _: &Evidence) {}
 }

@@ -22,17 +22,9 @@ const LONG_LENGTH_MARKER: u8 = 255;
 const INLINE_BYTES: usize = 64;
 
 /// Up to 140 characters that are safe to print on a terminal and to embed in XML.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Reference(SmallVec<[u8; INLINE_BYTES]>);
 implement_text_serde!(Reference);
-
-/// The derived implementation copies byte by byte.
-impl Clone for Reference {
-    #[inline]
-    fn clone(&self) -> Self {
-        Self(SmallVec::from_slice(&self.0))
-    }
-}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReferenceError {

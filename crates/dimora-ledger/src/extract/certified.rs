@@ -9,7 +9,7 @@ use dimora_types::{
 };
 
 use super::{Header, TAG_ACCOUNTS, TAG_CLOSE, TAG_SNAPSHOT};
-use crate::books::{BookHashes, Books};
+use crate::books::Books;
 use crate::calendar::{Calendar, hash_positions};
 use crate::ledger::Ledger;
 use crate::positions::Positions;
@@ -83,9 +83,8 @@ impl CertifiedExtract {
                 let header = Header::read_certified(reader, &certificate, cluster)?;
                 let mut books = Books::default();
                 let bank_count = header.registry.directory.banks().len();
-                let mut hashes = BookHashes::default();
-                books.read_books(&mut hashes, RuleVersion::V4, bank_count, reader)?;
-                let digest = hashes.compute_digest(books.take_changes(RuleVersion::V4));
+                books.read_books(RuleVersion::V4, bank_count, reader)?;
+                let digest = books.compute_accounts_digest(RuleVersion::V4);
                 check_state(
                     digest == header.digests.accounts && reader.is_empty(),
                     &certificate,
@@ -173,11 +172,9 @@ impl Header {
             calendar: &mut header.calendar,
             command_blocks: &mut header.command_blocks,
             debit_suspensions: &mut header.debit_suspensions,
+            digests: header.digests,
         };
-        let state_hash = parts
-            .start_hash(cluster.cluster_id())
-            .add(&header.digests)
-            .finish();
+        let state_hash = parts.compute_hash(cluster.cluster_id());
         check_state(state_hash == certificate.header.state_hash, certificate)?;
         Ok(header)
     }

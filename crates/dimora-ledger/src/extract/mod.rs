@@ -59,10 +59,8 @@ impl Ledger {
             body = self.encode_snapshot();
             TAG_SNAPSHOT
         } else if close.is_none() {
-            (self
-                .books
-                .write_books(&self.get_hasher().books, self.version, &mut body))
-            .expect("writing to a Vec cannot fail");
+            (self.books.write_books(self.version, &mut body))
+                .expect("writing to a Vec cannot fail");
             TAG_ACCOUNTS
         } else {
             TAG_CLOSE
@@ -83,7 +81,7 @@ impl Ledger {
             calendar: self.version_4.calendar.clone(),
             command_blocks: self.version_4.command_blocks.clone(),
             debit_suspensions: self.version_4.debit_suspensions.clone(),
-            digests: self.get_hasher().part_digests,
+            digests: self.part_digests,
         }
     }
 }

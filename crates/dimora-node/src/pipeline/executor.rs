@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use dimora_storage::{ExecutedBlock, Executor, StorageError};
+use dimora_storage::{Executor, StorageError};
 use dimora_types::Block;
 
 use super::{CoreEvent, Inspector};
@@ -63,7 +63,6 @@ pub fn spawn_executor(
                     continue;
                 }
                 Job::Inspect(read) => {
-                    executor.wait_for_sealing()?;
                     read(&mut executor);
                     continue;
                 }
@@ -80,12 +79,18 @@ pub fn spawn_executor(
                 .queue_delays
                 .execution_ms
                 .set_usage((start - queued_at).as_millis() as usize);
-            let has_successor = matches!(next, Some(Job::Execute(..)));
-            if wait_for_repair(&stop_signal, || executor.apply_block(&block, has_successor))?
-                .is_none()
-            {
-                break;
-            }
+            let result = wait_for_repair(&stop_signal, || executor.compute_result(&block));
+            let Some(executed) = result? else { break };
+            metrics
+                .execution_seconds
+                .observe(start.elapsed().as_secs_f64());
+            metrics
+                .executed_requests
+                .inc_by(executed.outcomes.len() as u64);
+            metrics
+                .executed_transfers
+                .inc_by(block.transfer_count() as u64);
+            metrics.service.record_block(&executed);
             report_markers(metrics, &executor);
 
             // A new key is honoured before any receipt of this block reports the change.
@@ -100,12 +105,7 @@ pub fn spawn_executor(
             let rule = executor.ledger().get_retention_rule();
             *context.pruning_permission.write() = rule.get_permission(context.node);
             context.command_inbox.record_block(&executor, &block);
-            let context = context.clone();
-            let transfer_count = block.transfer_count();
-            executor.deliver_block(move |executed| {
-                report_block(&context.metrics, &executed, transfer_count, start);
-                context.send_to_core(CoreEvent::Executed(executed));
-            })?;
+            context.send_to_core(CoreEvent::Executed(executed));
             executor.finish_block()?;
         }
         Ok(executor.write_checkpoint()?)
@@ -124,18 +124,6 @@ fn receive_job(jobs: &mpsc::Receiver<Job>) -> Option<Job> {
         Err(mpsc::RecvTimeoutError::Timeout) => Some(Job::Maintain),
         Err(mpsc::RecvTimeoutError::Disconnected) => None,
     }
-}
-
-fn report_block(
-    metrics: &Metrics,
-    executed: &ExecutedBlock,
-    transfer_count: usize,
-    start: Instant,
-) {
-    (metrics.execution_seconds).observe(start.elapsed().as_secs_f64());
-    (metrics.executed_requests).inc_by(executed.outcomes.len() as u64);
-    metrics.executed_transfers.inc_by(transfer_count as u64);
-    metrics.service.record_block(executed);
 }
 
 fn report_markers(metrics: &Metrics, executor: &Executor) {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::history_chunk::EntryContent;
 
-pub(crate) enum QueuedEntry {
+pub(super) enum QueuedEntry {
     /// The account's running hash before the entry `sequence`, which starts a chunk.
     StartHash {
         bank: BankId,
@@ -30,10 +30,10 @@ pub(crate) enum QueuedEntry {
 }
 
 /// The entries of each block, oldest first.
-pub(crate) type HistoryQueue = Arc<Mutex<Vec<Vec<QueuedEntry>>>>;
+pub(super) type HistoryQueue = Arc<Mutex<Vec<Vec<QueuedEntry>>>>;
 
 #[inline]
-pub(crate) fn append_entries(posting: &Posting<'_>, entries: &mut Vec<QueuedEntry>) {
+pub(super) fn append_entries(posting: &Posting<'_>, entries: &mut Vec<QueuedEntry>) {
     let sides = [
         (Direction::Debit, posting.debit),
         (Direction::Credit, posting.credit),
@@ -67,11 +67,5 @@ pub(crate) fn append_entries(posting: &Posting<'_>, entries: &mut Vec<QueuedEntr
             },
             source,
         });
-    }
-}
-
-pub(crate) fn push_entries(queue: &HistoryQueue, entries: Vec<QueuedEntry>) {
-    if !entries.is_empty() {
-        queue.lock().push(entries);
     }
 }

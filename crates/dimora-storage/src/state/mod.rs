@@ -24,8 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(crate) use checkpoint::{Checkpoint, CheckpointJob};
 use dimora_ledger::{
-    BlockChanges, ExecuteError, Ledger, LedgerStore, PageRecords, Posting, PostingSink,
-    RecordLocation, TransferSource,
+    ExecuteError, Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource,
 };
 use dimora_types::{
     Block, Evidence, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord, View,
@@ -35,8 +34,7 @@ pub(crate) use evidence::read_evidence_file;
 pub(crate) use history_check::import_history;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
 pub(crate) use history_gaps::{bound_dropped_entries, find_stored_height};
-use history_queue::QueuedEntry;
-pub(crate) use history_queue::{HistoryQueue, append_entries, push_entries};
+use history_queue::{HistoryQueue, QueuedEntry};
 pub(crate) use history_recovery::{bound_history_loss, check_absent_entries};
 pub(crate) use id_logs::FlushedLogs;
 use id_logs::PerLog;
@@ -115,57 +113,37 @@ impl State {
         })
     }
 
-    /// Executes `block` with all its hashes. After an error the state must be discarded.
+    /// After an error the state must be discarded.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
-        let entries = Vec::with_capacity(2 * block.transfer_count());
-        let (outcomes, entries) = self.run_block(block, entries, |ledger, access| {
-            ledger.execute_block(access, block)
-        })?;
-        self.new_entry_count += entries.len();
-        push_entries(&self.history_queue, entries);
-        Ok(outcomes)
-    }
-
-    /// Like [`Self::execute_block`], but leaves the hashes and the entries to the caller.
-    pub fn apply_block(&mut self, block: &Block) -> Result<(Vec<Outcome>, BlockChanges)> {
-        let ((outcomes, changes), _) = self.run_block(block, Vec::new(), |ledger, access| {
-            ledger.apply_block(access, block)
-        })?;
-        self.new_entry_count += 2 * changes.posting_count();
-        Ok((outcomes, changes))
-    }
-
-    pub fn history_queue(&self) -> &HistoryQueue {
-        &self.history_queue
-    }
-
-    fn run_block<T>(
-        &mut self,
-        block: &Block,
-        entries: Vec<QueuedEntry>,
-        run: impl FnOnce(&mut Ledger, &mut StateAccess<'_>) -> Result<T, ExecuteError<StorageError>>,
-    ) -> Result<(T, Vec<QueuedEntry>)> {
         self.ids.window.prepare_block(block)?;
         let mut access = StateAccess {
             ids: &mut self.ids,
             shared: &self.shared,
-            entries,
+            entries: Vec::with_capacity(2 * block.transfer_count()),
         };
-        let result = run(&mut self.ledger, &mut access).map_err(|error| match error {
-            ExecuteError::Store(error) => error,
-            ExecuteError::WrongHeight { actual, expected } => StorageError::NonConsecutiveBlock {
-                height: actual,
-                last_height: expected - 1,
-            },
-        })?;
-        let entries = access.entries;
+        let outcomes =
+            self.ledger
+                .execute_block(&mut access, block)
+                .map_err(|error| match error {
+                    ExecuteError::Store(error) => error,
+                    ExecuteError::WrongHeight { actual, expected } => {
+                        StorageError::NonConsecutiveBlock {
+                            height: actual,
+                            last_height: expected - 1,
+                        }
+                    }
+                })?;
+        if !access.entries.is_empty() {
+            self.new_entry_count += access.entries.len();
+            self.history_queue.lock().push(access.entries);
+        }
         let time_falls = self.ledger.time_falls();
         if time_falls != self.time_falls {
             self.shared.history.set_time_falls(time_falls.clone());
             self.time_falls = time_falls;
         }
         self.last_proposal = Some(block.proposal.clone());
-        Ok((result, entries))
+        Ok(outcomes)
     }
 
     /// Captures the state, and drops the runs that have expired.
@@ -247,17 +225,15 @@ impl LedgerStore for StateAccess<'_> {
         self.ids.window.read_page(page_number)
     }
 
+    #[inline]
+    fn append_posting(&mut self, posting: &Posting<'_>) {
+        history_queue::append_entries(posting, &mut self.entries);
+    }
+
     fn put_evidence(&mut self, view: View, evidence: &Evidence) {
         self.shared
             .history
             .evidence()
             .insert(view, evidence.clone());
-    }
-}
-
-impl PostingSink for StateAccess<'_> {
-    #[inline]
-    fn append_posting(&mut self, posting: &Posting<'_>) {
-        append_entries(posting, &mut self.entries);
     }
 }

@@ -29,5 +29,4 @@ mod pruned_rebuild;
 mod request_index;
 mod restore;
 mod script;
-mod sealing;
 mod verify;

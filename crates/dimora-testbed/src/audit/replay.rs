@@ -10,8 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use dimora_ledger::{
-    Ledger, LedgerStore, MemoryPages, PageRecords, Posting, PostingSink, RecordLocation,
-    TransferSource,
+    Ledger, LedgerStore, MemoryPages, PageRecords, Posting, RecordLocation, TransferSource,
 };
 use dimora_storage::{FileDisk, Reader, Store, StoreOptions};
 use dimora_types::{Block, Digest, Direction, Evidence, Height, TransferKey, TransferRecord, View};
@@ -76,12 +75,6 @@ impl LedgerStore for ReplayStore {
         Ok(self.pages.read_page(page_number))
     }
 
-    fn put_evidence(&mut self, _view: View, evidence: &Evidence) {
-        self.evidence.push(evidence.clone());
-    }
-}
-
-impl PostingSink for ReplayStore {
     fn append_posting(&mut self, posting: &Posting<'_>) {
         for (bank, entry) in [Direction::Debit, Direction::Credit]
             .into_iter()
@@ -91,6 +84,10 @@ impl PostingSink for ReplayStore {
                 account.entries.push(Entry::from(&entry));
             }
         }
+    }
+
+    fn put_evidence(&mut self, _view: View, evidence: &Evidence) {
+        self.evidence.push(evidence.clone());
     }
 }
 
