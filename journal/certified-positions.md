@@ -72,4 +72,5 @@ it reads any block. In an optimized test build that takes 16.8 s and 5.5 s.
 **Counting the turnover costs execution time.** In eight alternating runs of `execution_cost` on the same host, the median
 went from 1.09 to 1.49 µs per transfer at 800 transfers per block, and from 0.43 to 0.59 µs at 10,000. Each account's
 state grows by 112 bytes, and its hashed form by about 17. Moving the opening values and the fundings to a part that is
-hashed only when it changes should halve that, and is untried.
+hashed only when it changes should halve that, and is untried. Keeping each book's encoding won most of it back
+([repeat-checks.md](repeat-checks.md#cost)).
