@@ -36,7 +36,7 @@ We had guessed that slower backups save statements. They save none, since some l
 anyway. They save proposals and journal records. A primary kept the 10 ms while a peer recovered, so that the floors took no longer.
 
 Real processes gave no usable figure on a busy host. Seven nodes at 2,500 requests/s took 1.94 to 2.43 cores in 3 runs of the
-earlier code, and 1.68 to 2.26 in 17 runs at 20, 40 and 10 ms with the two kept changes.
+earlier code, and 1.68 to 2.26 in 18 runs at 20, 40 and 10 ms with the two kept changes.
 
 ## Why they were removed
 
@@ -47,7 +47,7 @@ earlier code, and 1.68 to 2.26 in 17 runs at 20, 40 and 10 ms with the two kept 
 | master at 20 ms | three tests need a number of blocks within a time, and never reach their case. A cold primary needs twice as long to fall two windows behind and hand over |
 | master and backups at 20 ms | also `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound`, with a wait of over 4.2 s, and `node_with_slow_links_recovers_from_a_bulk_file`, which stays 89 blocks behind. The run was stopped after 149 of 342 tests |
 
-The figures are from the run at 20, 40 and 10 ms, and each failure was then repeated with its interval alone. None is traced.
+In the first three rows the figures are from the run at 20, 40 and 10 ms, and each failure was repeated with its interval alone. None is traced.
 The last two pass at 20, 40 and 10 ms, so their margins may be thin today too. The missing diagnosis may be a
 bug that the present timing hides. Several limits count blocks where they mean time (64 and 192 blocks behind, 256
 unexecuted, two windows), and should be restated before an interval changes.
