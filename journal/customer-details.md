@@ -33,3 +33,20 @@ The details include `InstrId` and addresses, so a resend that changes one is now
 The feed resolves all credits of a page together. One query per credit would allow one credit per round trip.
 
 camt.053 has no element for some details, and a payer's values can violate its schema. 28f8c56 dropped both. `SplmtryData` now has the whole JSON. Statements of 69 entries, made of the public sample messages, each element of the maximal sample and randomly damaged copies of those, validated against camt.053.001.08 with lxml for both banks. The maximal sample as a whole, 22 kB of XML, exceeds the ledger's 4,096 bytes and is refused.
+
+## Cost
+
+100,000 pacs.008 transactions with two addresses and IBANs each, release builds, 4 nodes and the command on 4 cores of a host whose load average was 80 to 130. Each cell has three runs that alternated with the parent commit, in seconds.
+
+| | parent | pages of 64 details | pages of 4 to 128 |
+|---|---|---|---|
+| import | 3.1 to 4.5 (six runs) | 13.5, 13.6, 15.7 | 14.6, 13.6, 14.1 |
+| its processor time | 2.6 to 4.0 | 26 to 29 | 30 to 32 |
+| the payee's camt.053 | 0.4 to 0.7 | 11.3, 12.4, 11.5 | 12.4, 11.0, 11.3 |
+| the payee's feed | 0.6 to 0.7 | 9.9, 11.9, 10.2 | 10.7, 8.0, 9.5 |
+| import of one transaction | 0.08 to 0.17 | 0.09 to 0.11 | 0.09 to 0.12 |
+| a node's directory, MB | 5 | 98 | 98 |
+
+Wrong guess: that a node's 200 queries/s per bank, 12,800 details/s in pages of 64, limited the reads. Pages of 128 gained nothing beyond the noise. The size stays adaptive because a fixed page could time out for ever on a slow link; no such link was tried. The rest is not profiled. A payment takes two HPKE seals and a read one opening, and fetching, opening and writing a page do not overlap. Not tried: one encapsulation per payee and request, which changes the format, and aws-lc's X25519.
+
+The first `local start` with 2,400 banks took 25 s, against 9 s without their keys (one run each).

@@ -15,6 +15,7 @@ use futures::{StreamExt as _, TryStreamExt as _};
 use super::secret::{DetailsSecret, FIRST_KEY_NUMBER};
 use crate::client::Client;
 use crate::error::ClientError;
+use crate::query_size::QuerySize;
 
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 
@@ -22,6 +23,8 @@ const MAX_CONCURRENT_READ_COUNT: usize = 32;
 #[derive(Clone)]
 pub struct DetailsKeyring {
     pub(super) client: Client,
+    /// The number of details in one query.
+    pub(super) query_size: Arc<QuerySize>,
     secret_path: Arc<Path>,
     /// What a new secret file starts with.
     initial_secret: Arc<DetailsSecret>,
@@ -47,6 +50,7 @@ impl DetailsKeyring {
         let derive_secret = |key| DetailsSecret::derive_initial(key, cluster.cluster_id());
         Self {
             client,
+            query_size: Arc::default(),
             secret_path: secret_path.into(),
             initial_secret: Arc::new(signing_key.map(derive_secret).unwrap_or_default()),
             state: Arc::default(),

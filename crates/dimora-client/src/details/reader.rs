@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountEntry, Answer, DetailsRequest, Direction, NodeQuery, SealedDetails, TransferPosition,
+    AccountEntry, Answer, DetailsRequest, Direction, MAX_PAGE_DETAILS_COUNT, NodeQuery,
+    SealedDetails, TransferPosition,
 };
 use futures::future::BoxFuture;
 use futures::{FutureExt as _, StreamExt as _, TryStreamExt as _};
@@ -17,8 +18,8 @@ use super::keyring::DetailsKeyring;
 use crate::agreement::PruningQuorum;
 use crate::error::ClientError;
 
-/// A page of the longest details has 330 kB.
-const PAGE_DETAILS_COUNT: usize = 64;
+/// Pages grow while they take less than the timeout divided by this.
+const FAST_PAGE_DIVISOR: u32 = 10;
 const MAX_CONCURRENT_PAGE_COUNT: usize = 4;
 
 type Fetched = Result<Arc<SealedDetails>, UnreadableDetails>;
@@ -56,7 +57,8 @@ impl DetailsKeyring {
         if positions.is_empty() {
             return Ok(vec![None; entries.len()]);
         }
-        let pages: Vec<_> = (positions.chunks(PAGE_DETAILS_COUNT))
+        let page_length = MAX_PAGE_DETAILS_COUNT.min(self.query_size.get_entry_count() as usize);
+        let pages: Vec<_> = (positions.chunks(page_length))
             .map(|page| self.fetch_page(page))
             .collect();
         let pages = futures::stream::iter(pages).buffered(MAX_CONCURRENT_PAGE_COUNT);
@@ -88,10 +90,20 @@ impl DetailsKeyring {
                 Answer::Details(items) => Some(items),
                 _ => None,
             };
-            let deadline = Instant::now() + self.client.timeout();
+            let started_at = Instant::now();
+            let deadline = started_at + self.client.timeout();
             let answer = (self.client)
                 .fetch_agreed_answer(query, extract, PruningQuorum::Conclusive, deadline)
                 .await;
+            // A node limits a bank's queries per second, and a slow link the bytes per timeout.
+            let item_count = positions.len() as u64;
+            match &answer {
+                Ok(_) if started_at.elapsed() < self.client.timeout() / FAST_PAGE_DIVISOR => {
+                    self.query_size.raise_to(2 * item_count)
+                }
+                Err(ClientError::Timeout { .. }) => self.query_size.lower_to(item_count / 4),
+                _ => {}
+            }
             match answer {
                 Ok(items) if items.len() == positions.len() => {
                     let items = items.into_iter();
