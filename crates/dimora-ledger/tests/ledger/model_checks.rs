@@ -91,33 +91,36 @@ impl ModelChecks {
         ends_reservation: bool,
         is_counted: impl Fn(u64) -> bool,
     ) {
-        let guards = checks.list_guards();
-        for guard in guards.filter(|it| it.mode != GuardMode::CheckOnly) {
+        let guards = (checks.list_guards()).filter(|it| it.mode != GuardMode::CheckOnly);
+        let is_written =
+            |it: &&Guard| it.mode == GuardMode::AnyOutcome || writer.status.is_success();
+        for guard in guards
+            .clone()
+            .filter(|_| ends_reservation && writer.status != Settled)
+        {
             let key = (payer, guard.key);
-            let stored = (self.guards.get_mut(&key)).filter(|(_, it)| is_counted(it.window_start));
-            let is_written = guard.mode == GuardMode::AnyOutcome || writer.status.is_success();
-            let pending_count = self.pending_counts.entry(key).or_default();
-            let has_other_value = stored.as_ref().is_some_and(|it| it.0 != guard.value);
-            match stored {
-                Some((_, stored))
-                    if ends_reservation && !has_other_value && stored.status == Pending =>
-                {
-                    *pending_count -= 1;
-                    if *pending_count == 0 && !is_written {
-                        self.guards.remove(&key);
-                    } else if *pending_count == 0 {
-                        (stored.status, stored.height) = (writer.status, writer.height);
-                    }
-                }
-                None if is_written => {
+            if let Some((value, stored)) = self.guards.get_mut(&key)
+                && (*value, stored.status) == (guard.value, Pending)
+                && is_counted(stored.window_start)
+            {
+                let pending_count = self.pending_counts.entry(key).or_default();
+                *pending_count -= 1;
+                if *pending_count == 0 && is_written(&guard) {
+                    (stored.status, stored.height) = (writer.status, writer.height);
+                } else if *pending_count == 0 {
                     self.guards.remove(&key);
-                    *pending_count = 0;
                 }
-                _ => {}
             }
-            *pending_count += u32::from(writer.status == Pending && !has_other_value);
-            if is_written {
-                merge_guard(&mut self.guards, payer, guard, writer);
+        }
+        for guard in guards.filter(is_written) {
+            let key = (payer, guard.key);
+            if !(self.guards.get(&key)).is_some_and(|(_, it)| is_counted(it.window_start)) {
+                self.guards.remove(&key);
+                self.pending_counts.remove(&key);
+            }
+            merge_guard(&mut self.guards, payer, guard, writer);
+            if writer.status == Pending && self.guards[&key].0 == guard.value {
+                *self.pending_counts.entry(key).or_default() += 1;
             }
         }
     }
