@@ -18,7 +18,7 @@ pub struct ClientConfig {
     pub submitter: Option<Submitter>,
     /// The bank's region, as the cluster file spells it. Its nodes are tried first.
     pub region: Option<String>,
-    /// The node to try first, whatever its region.
+    /// The node to try first, whatever its region. A busy bank then uses no further entry nodes.
     pub entry_node: Option<NodeId>,
     /// The time after which a request fails with [`ClientError::Timeout`](crate::ClientError).
     pub timeout: Duration,
@@ -55,6 +55,7 @@ impl ClientConfig {
             idle_timeout: clamp(self.idle_timeout),
             probe_interval: self.probe_interval.map(clamp),
             max_pending_count: self.max_pending_count,
+            ..DispatchConfig::default()
         }
     }
 }

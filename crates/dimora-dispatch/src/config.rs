@@ -1,10 +1,11 @@
 //! The dispatcher's settings.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use dimora_types::NodeId;
 
-/// `ClientConfig` of `dimora-client` describes each field, and limits each duration to a year.
+/// `ClientConfig` of `dimora-client` describes the fields that it repeats, and limits each duration to a year.
 #[derive(Clone, Copy, Debug)]
 pub struct DispatchConfig {
     pub entry_node: Option<NodeId>,
@@ -15,6 +16,9 @@ pub struct DispatchConfig {
     pub idle_timeout: Duration,
     pub probe_interval: Option<Duration>,
     pub max_pending_count: usize,
+    /// The bank uses one more entry node for each such rate of requests. The default is 200 Mbit/s for
+    /// a node with 12 peers, or about 11,000 requests/s of one transfer each.
+    pub entry_node_bytes_per_s: NonZeroUsize,
 }
 
 impl Default for DispatchConfig {
@@ -28,6 +32,7 @@ impl Default for DispatchConfig {
             idle_timeout: Duration::from_secs(60),
             probe_interval: Some(Duration::from_secs(20)),
             max_pending_count: 1 << 17,
+            entry_node_bytes_per_s: const { NonZeroUsize::new(2 << 20).unwrap() },
         }
     }
 }

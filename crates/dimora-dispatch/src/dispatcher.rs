@@ -18,6 +18,7 @@ use crate::parked::ParkedRequests;
 use crate::pending::{PendingQuery, PendingRequest};
 use crate::retries::FailedRequests;
 use crate::router::Router;
+use crate::spread::RateMeter;
 use crate::statistics::ClientStatistics;
 
 /// The timer period while a request is overdue or parked.
@@ -30,6 +31,7 @@ pub struct Dispatcher {
     pub(crate) config: DispatchConfig,
     pub(crate) router: Router,
     pub(crate) monitor: EntryMonitor,
+    pub(crate) rate_meter: RateMeter,
     /// By sequence number, so the oldest is first.
     pub(crate) pending: BTreeMap<u64, PendingRequest>,
     pub(crate) sequences: foldhash::HashMap<Digest, u64>,
@@ -65,6 +67,7 @@ impl Dispatcher {
             config,
             router: Router::new(committee, ranking, seed),
             monitor: EntryMonitor::default(),
+            rate_meter: RateMeter::default(),
             pending: BTreeMap::new(),
             sequences: foldhash::HashMap::default(),
             parked: ParkedRequests::default(),
@@ -100,6 +103,10 @@ impl Dispatcher {
         ClientStatistics {
             has_standby_connections: self.router.has_standby_connections(self.last_tick_at),
             entry_node: self.router.get_entry_node(),
+            entry_node_count: self
+                .list_shared_entry_nodes(self.last_tick_at)
+                .count()
+                .max(1),
             pending_count: self.pending.len(),
             ..self.statistics.clone()
         }
@@ -139,8 +146,12 @@ impl Dispatcher {
         }
         let sequence = self.allocate_sequence();
         self.sequences.insert(request.digest(), sequence);
+        let earlier_attempt = self.failed_requests.take_attempt(&request.digest());
+        if earlier_attempt.is_none() {
+            self.rate_meter.record_request(request.encoded_len(), now);
+        }
         let pending = PendingRequest {
-            earlier_attempt: self.failed_requests.take_attempt(&request.digest()),
+            earlier_attempt,
             request,
             submitted_at: now,
             held_since: now,

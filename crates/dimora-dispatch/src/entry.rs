@@ -42,6 +42,10 @@ impl Dispatcher {
             self.monitor
                 .latencies
                 .push_back(now.saturating_sub(pending.submitted_at));
+            if let Some(first) = pending.holders.first() {
+                let latency = now.saturating_sub(first.sent_at);
+                self.router.health_mut(first.node).record_latency(latency);
+            }
         }
         if pending.refusers.count() > 0 {
             let nodes = self.router.ranking().to_vec();
@@ -66,6 +70,7 @@ impl Dispatcher {
         };
         // The carrier may be about to get a backlog, before it has delivered a receipt itself.
         self.router.health_mut(lane).record_progress(now);
+        self.router.health_mut(lane).ordered_at = now;
         let is_prompt = self.is_prompt(carrier.sent_at, now);
         if is_prompt && carrier.sent_at >= pending.holders[0].sent_at + allowance {
             self.release_rotated_requests(pending, *carrier, now);

@@ -14,6 +14,7 @@ use crate::pings::Pings;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_millis(1500);
 const MAX_TIMEOUT_FACTOR: u32 = 3;
+const LATENCY_SAMPLE_COUNT: u32 = 256;
 /// The age after which a failure no longer describes the node.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
 /// The age after which a refusal no longer shows an outage. In one, it recurs after each back-off.
@@ -48,6 +49,10 @@ pub(crate) struct NodeHealth {
     pub demoted_until: Duration,
     /// A node that answered a query late is asked last before this time.
     pub slow_query_until: Duration,
+    /// Of the small requests that went to this node first. Zero until the first receipt.
+    pub smoothed_latency: Duration,
+    /// The later of the last receipt from the node's lane and the time when it was last without work.
+    pub ordered_at: Duration,
     window: usize,
     /// Until this time the window outlasts other failures and their end.
     overloaded_until: Duration,
@@ -73,6 +78,8 @@ impl NodeHealth {
             pings: Pings::default(),
             demoted_until: Duration::ZERO,
             slow_query_until: Duration::ZERO,
+            smoothed_latency: Duration::ZERO,
+            ordered_at: Duration::ZERO,
             window: usize::MAX,
             overloaded_until: Duration::ZERO,
             failure: None,
@@ -158,6 +165,9 @@ impl NodeHealth {
         {
             self.silent_since = now;
         }
+        if self.outstanding_count == 0 {
+            self.ordered_at = now;
+        }
         self.outstanding_count += 1;
         self.last_used_at = now;
     }
@@ -193,6 +203,14 @@ impl NodeHealth {
         self.failure_count = 0;
         self.window = self.window.saturating_add(1);
         self.record_progress(now);
+    }
+
+    /// A busy bank gets many receipts with each block, and the average spans several blocks.
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.smoothed_latency = match self.smoothed_latency {
+            Duration::ZERO => latency,
+            last => (last * (LATENCY_SAMPLE_COUNT - 1) + latency) / LATENCY_SAMPLE_COUNT,
+        };
     }
 
     /// Notes that the node has ordered a request or delivered a receipt, even a redundant one.

@@ -14,6 +14,8 @@ use crate::uploads::LARGE_REQUEST_BYTES;
 impl Dispatcher {
     /// Sends a request to one more node. Returns false if no node can take it now.
     pub(crate) fn add_holder(&mut self, sequence: u64, now: Duration) -> bool {
+        let shared_node = (self.pending.get(&sequence))
+            .and_then(|pending| self.select_shared_entry_node(pending, now));
         let Some(pending) = self.pending.get_mut(&sequence) else {
             return false;
         };
@@ -30,8 +32,10 @@ impl Dispatcher {
                 avoided.insert(node);
             }
         }
-        let preferred = self.router.select_node(avoided, now);
-        let Some(node) = preferred.or_else(|| self.router.select_node(excluded, now)) else {
+        let node = shared_node
+            .or_else(|| self.router.select_node(avoided, now))
+            .or_else(|| self.router.select_node(excluded, now));
+        let Some(node) = node else {
             return false;
         };
         let is_resend = pending.was_sent();

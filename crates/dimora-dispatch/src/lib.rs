@@ -30,6 +30,7 @@ mod resend;
 mod retries;
 mod router;
 mod scheduling_delay;
+mod spread;
 mod statistics;
 #[cfg(test)]
 mod tests;

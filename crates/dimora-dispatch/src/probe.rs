@@ -1,4 +1,5 @@
 //! Compares the entry node with another node now and then, by one ordered read through that node.
+//! Of a busy bank's entry nodes, the slowest is compared.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,7 +39,17 @@ impl Dispatcher {
             let latency = now.saturating_sub(probe.started_at);
             let entry_node = self.router.get_entry_node();
             let median = self.monitor.get_median_latency().unwrap_or_default();
-            if latency + latency / 5 + PROBE_MARGIN < median {
+            let threshold = latency + latency / 5 + PROBE_MARGIN;
+            if let Some((slowest, slow_latency)) = self.find_slowest_entry_node(now) {
+                if threshold < slow_latency {
+                    let reason = format!(
+                        "its latency is {slow_latency:.0?}, and node {node}'s {latency:.0?}"
+                    );
+                    self.report_slow_node(slowest, reason);
+                    self.router.demote(slowest, now);
+                    self.router.promote(node);
+                }
+            } else if threshold < median {
                 let reason =
                     format!("its latency is {median:.0?}, and node {node}'s {latency:.0?}");
                 self.report_slow_node(entry_node, reason);
@@ -68,11 +79,11 @@ impl Dispatcher {
         if is_first_call || !is_active {
             return;
         }
-        let entry_node = self.router.get_entry_node();
+        let entry_nodes = self.collect_entry_nodes(now);
         let mut candidates = self.router.ranking().to_vec();
         candidates.retain(|node| {
             let health = self.router.health(*node);
-            *node != entry_node && health.has_capacity(now) && now >= health.demoted_until
+            !entry_nodes.contains(*node) && health.has_capacity(now) && now >= health.demoted_until
         });
         if let Some(index) = self.monitor.probe_count.checked_rem(candidates.len()) {
             let node = candidates[index];

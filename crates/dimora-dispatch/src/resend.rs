@@ -22,6 +22,7 @@ impl Dispatcher {
         self.last_tick_at = now;
         self.router.scheduling_delay.record_tick(lateness);
         self.monitor_uploads(now);
+        self.router.standby_count = self.router.weak_quorum - 1 + self.count_entry_nodes(now);
         for (node, cause) in self.router.check_connections(&self.config, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }

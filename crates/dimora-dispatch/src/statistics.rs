@@ -5,8 +5,10 @@ use serde::Serialize;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ClientStatistics {
-    /// The node that new requests go to.
+    /// The node that new requests go to, or the first of a busy bank's nodes.
     pub entry_node: NodeId,
+    /// The number of nodes that share the new requests.
+    pub entry_node_count: usize,
     pub pending_count: usize,
     /// Whether the client can reach f+1 nodes without a handshake. It opens those connections
     /// within a few seconds of its first receipt.

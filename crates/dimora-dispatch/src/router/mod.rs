@@ -37,6 +37,8 @@ pub(crate) struct Router {
     committee: Committee,
     nodes: Vec<NodeHealth>,
     pub weak_quorum: usize,
+    /// The connections to keep: f more than the entry nodes, since each of f can need a successor at once.
+    pub standby_count: usize,
     /// The time at which the token bucket is full again.
     bucket_full_at: Duration,
     last_sent_at: Duration,
@@ -55,6 +57,7 @@ impl Router {
             initial_ranking: ranking.clone(),
             ranking,
             weak_quorum: committee.weak_quorum(),
+            standby_count: committee.weak_quorum(),
             bucket_full_at: Duration::ZERO,
             last_sent_at: Duration::ZERO,
             redial_interval: rng.random_range(REDIAL_INTERVAL),
@@ -223,14 +226,14 @@ impl Router {
         health.late_failure_count = 0;
     }
 
-    /// Returns the f+1 best nodes that have not failed recently.
+    /// Returns the `standby_count` best nodes that have not failed recently.
     fn list_standby_nodes(&self, now: Duration) -> impl Iterator<Item = NodeId> {
         let has_not_failed = move |node: &NodeId| self.health(*node).get_failure(now).is_none();
         self.ranking
             .iter()
             .copied()
             .filter(has_not_failed)
-            .take(self.weak_quorum)
+            .take(self.standby_count)
     }
 
     /// Opens one missing standby connection, if that leaves tokens for the requests.
@@ -244,6 +247,7 @@ impl Router {
 
     pub fn has_standby_connections(&self, now: Duration) -> bool {
         self.list_standby_nodes(now)
+            .take(self.weak_quorum)
             .all(|node| self.health(node).connection == ConnectionState::Open)
     }
 }

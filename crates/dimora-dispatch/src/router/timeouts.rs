@@ -9,7 +9,7 @@ use crate::config::DispatchConfig;
 use crate::health::ConnectionState;
 use crate::node_set::NodeSet;
 
-/// The idle timeout of every connection that is not to one of the best f+1 working nodes.
+/// The idle timeout of every connection that is not to a standby node.
 const SECONDARY_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The silence after which a node that holds requests is pinged.
 const PING_DELAY: Duration = Duration::from_secs(1);

@@ -1,5 +1,6 @@
 //! The dispatcher against a model of the cluster. All times are virtual.
 
+mod busy_banks;
 mod busy_machine;
 mod collusion;
 mod model;

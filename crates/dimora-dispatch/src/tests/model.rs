@@ -19,7 +19,7 @@ use crate::error::{DispatchError, NodeFailure};
 const STEP: Duration = Duration::from_millis(10);
 /// Three round trips to the farthest region.
 const HANDSHAKE_TIME: Duration = Duration::from_millis(260);
-const REFUSAL_TIME: Duration = Duration::from_millis(40);
+pub const REFUSAL_TIME: Duration = Duration::from_millis(40);
 const TASK_COUNT_PER_ROUND_TRIP: u32 = 4;
 pub const LATENCY: Duration = Duration::from_millis(200);
 

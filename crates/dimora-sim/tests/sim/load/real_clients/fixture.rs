@@ -16,7 +16,7 @@ const SCALE: u32 = 10;
 /// Bank `n` sends about `1 / n` of what bank 1 sends.
 const ZIPF_BANK_COUNT: u32 = 127;
 /// These send 2 requests/s each throughout, which is far below a fair share.
-const SMALL_BANKS: RangeInclusive<u32> = 128..=143;
+pub const SMALL_BANKS: RangeInclusive<u32> = 128..=143;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Bottleneck {
