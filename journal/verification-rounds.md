@@ -30,3 +30,22 @@ A fixed longer interval, such as the prototype's 8 ms, was not built: it delays 
 
 **A wrong guess.** We expected a quarter less processor time from the larger rounds, and got about 4%. Saturated threads already had rounds of several
 shares, and half of the cost is the square root for R, which no size reduces. The gain is from the threads. `execute` is now the busiest, at 70%.
+
+**The cost in latency**, together with the client threads, in three runs each. With 13 nodes on the reference network, p50 is 191 to 192 ms before and after at 2,500/s,
+and 202 to 208 against 201 to 210 ms at 40,000/s. With 4 nodes on loopback at 120,000/s it rises from 38 to 40 ms to 43 to 44, for 7% less time in `verify`.
+
+## SIMD, measured and not merged
+
+commonware-cryptography-curve25519 2026.10 detects AVX-512 IFMA at run time. ed25519-simd 0.1 needs it at compile time, so one binary cannot serve all processors.
+The first takes, on the core and the signers of the first table:
+
+| 1 | 16 | 64 | 256 | 512 | 1,024 | 2,048 | 4,096 |
+|---|---|---|---|---|---|---|---|
+| 68.8 | 6.5 | 4.2 | 3.9 | 3.1 | 2.5 | 2.2 | 1.9 |
+
+It verifies only messages that start with a namespace's length. The trial sets the first byte of the signed digest to 0 for requests with the nonce tag 7, which no release
+has, and gives all others to today's verifier. Both agreed with the single check on the 196 cases of ZIP-215, on torsion, on every flipped bit and on rounds of up to 1,100.
+In a cluster of 4 nodes at 20,000/s on a busy host, `verify` took 5.4, 4.3 and 4.1 µs per request and node, against 5.8, 6.0 and 5.5.
+
+It is not merged because its gain in capacity is not measured: the quiet host has no IFMA. It also adds 55 crates, with an interface that its authors call alpha, and turns
+on sha2's `zeroize`, which costs about 5 ns per hash. The tag 7 is free to change only until the next release.

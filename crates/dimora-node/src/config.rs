@@ -14,9 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::config_file::ConfigError;
 
-/// Each further thread is woken for every block, and other stages limit the rate first.
-const MAX_DEFAULT_CLIENT_THREAD_COUNT: usize = 4;
-
 /// These check over a million signatures per second, which is more than a node can execute.
 const MAX_DEFAULT_VERIFIER_THREAD_COUNT: usize = 16;
 
@@ -47,7 +44,8 @@ pub struct NodeConfig {
     /// cost less per signature.
     pub verify_interval: Duration,
     /// The least time between two wake-ups of the thread that serves the peers. Those that serve the
-    /// banks are on a transfer's path twice instead of six times, and wait twice as long.
+    /// banks are on a transfer's path twice instead of six times, and wait twice as long, or four times
+    /// if there are several.
     pub wake_interval: Duration,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,
@@ -85,7 +83,7 @@ impl NodeConfig {
             log_format: LogFormat::default(),
             bank_limits: BankLimits::default(),
             catch_up_bytes_per_s: 64 << 20,
-            client_thread_count: derive_client_thread_count(core_count),
+            client_thread_count: derive_client_thread_count(core_count, node_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),
             verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
@@ -99,10 +97,10 @@ impl NodeConfig {
 }
 
 /// Banks can keep these threads busy with requests that are refused, so they get at most a quarter of
-/// the cores.
-fn derive_client_thread_count(core_count: usize) -> NonZeroUsize {
-    NonZeroUsize::new((core_count / 4).min(MAX_DEFAULT_CLIENT_THREAD_COUNT))
-        .unwrap_or(NonZeroUsize::MIN)
+/// the cores. Each thread adds wake-ups at any load, and a node of a larger cluster serves fewer banks.
+fn derive_client_thread_count(core_count: usize, node_count: usize) -> NonZeroUsize {
+    let max_thread_count = if node_count <= 4 { 4 } else { 2 };
+    NonZeroUsize::new(max_thread_count.min(core_count / 4)).unwrap_or(NonZeroUsize::MIN)
 }
 
 /// Leaves two cores to the core and the executor during a backlog. The second thread of a small machine
@@ -144,8 +142,11 @@ mod tests {
     #[test]
     fn thread_counts_follow_the_cores() {
         let core_counts = [1, 2, 4, 8, 16, 128];
-        let client_counts = core_counts.map(|count| derive_client_thread_count(count).get());
-        assert_eq!(client_counts, [1, 1, 1, 2, 4, 4]);
+        for (node_count, expected) in [(4, [1, 1, 1, 2, 4, 4]), (13, [1, 1, 1, 2, 2, 2])] {
+            let client_counts =
+                core_counts.map(|count| derive_client_thread_count(count, node_count).get());
+            assert_eq!(client_counts, expected);
+        }
         let verifier_counts = core_counts.map(|count| derive_verifier_thread_count(count).get());
         assert_eq!(verifier_counts, [2, 2, 2, 6, 14, 16]);
     }

@@ -60,8 +60,10 @@ impl Shards {
             |name, capacity| metrics.limits.create(name, capacity),
         );
         let shard_count = config.client_thread_count;
+        // Wake-ups are most of these threads' cost at a moderate load, so two threads wake as often as one.
+        let wake_interval = config.wake_interval * if shard_count.get() == 1 { 2 } else { 4 };
         let runtimes = (0..shard_count.get())
-            .map(|_| threads.spawn_runtime("banks", 2 * config.wake_interval, pending()))
+            .map(|_| threads.spawn_runtime("banks", wake_interval, pending()))
             .collect::<Result<_, _>>()?;
         let shards = ShardId::list_all(shard_count)
             .map(|id| ServiceShard::new(id, &limits, Instant::now()).into())
