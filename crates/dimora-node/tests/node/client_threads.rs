@@ -5,7 +5,10 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use dimora_types::{NodeMessage, Refusal, Signature, UnsignedRequest};
+use dimora_ledger::testing::derive_test_key;
+use dimora_types::{
+    AdminAction, BankId, ClientMessage, NodeMessage, Refusal, SecretKey, Signature, UnsignedRequest,
+};
 
 use crate::fixture::{Cluster, RawClient, get_bank_key, wait_until};
 
@@ -71,5 +74,55 @@ async fn connections_of_one_bank_share_its_limits_across_threads() {
     for client in &mut clients {
         let result = client.submit(cluster.sign_transfer(1, 2)).await;
         assert_eq!(result, Err(Refusal::Overloaded));
+    }
+}
+
+async fn start_sharded_cluster() -> Cluster {
+    Cluster::start_with(|_, config, _| config.client_thread_count = THREAD_COUNT).await
+}
+
+#[tokio::test]
+async fn resend_gets_the_first_receipt_on_every_thread() {
+    let cluster = start_sharded_cluster().await;
+    for bank in 1..=3 {
+        let mut clients = connect_to_each_thread(&cluster, bank).await;
+        let request = cluster.sign_transfer(bank, bank % 3 + 1);
+        let first_receipt = clients[0].submit(request.clone()).await.unwrap();
+        let resend = ClientMessage::Submit {
+            request,
+            is_resend: true,
+        };
+        for client in &mut clients {
+            client.0.writer.write_message(&resend).await.unwrap();
+            assert_eq!(client.receive_receipt().await.as_ref(), Ok(&first_receipt));
+        }
+    }
+}
+
+#[tokio::test]
+async fn replaced_key_is_refused_on_the_open_connections_of_every_thread() {
+    let cluster = start_sharded_cluster().await;
+    for bank in 1..=3 {
+        let mut clients = connect_to_each_thread(&cluster, bank).await;
+        let sign_transfer = || cluster.sign_transfer(bank, bank % 3 + 1);
+        for client in &mut clients {
+            client.submit(sign_transfer()).await.unwrap();
+        }
+        let action = AdminAction::SetBankKey {
+            bank: BankId(bank),
+            public_key: SecretKey::generate().public_key(),
+        };
+        let command = cluster.spec.sign_command(bank.into(), action);
+        let operator_key = derive_test_key(command.submitter());
+        let mut operator = cluster.connect(0, operator_key).await;
+        operator.submit(command).await.unwrap();
+        for client in &mut clients {
+            // The refusal is `NotReady` while the node's directory may lack an update.
+            wait_until("the refusal is final", async || {
+                let refusal = client.submit(sign_transfer()).await.unwrap_err();
+                refusal == Refusal::UnknownKey
+            })
+            .await;
+        }
     }
 }
