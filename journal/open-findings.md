@@ -91,7 +91,6 @@ Each was judged by a model that did not write the change. The other checks that 
 | `audit/check_testbed.py` accepts a read that is refused as overloaded while a transfer waits 1 s | a false refusal during another fault. The old check took every refusal for a violation, against S9 |
 | `count_pruned_entries` allows an entry in its bounding block | an entry of the first block that counts as pruned. The client needs that block to be before the period, so no statement is short. The strict form fails on such an entry that format 2 has lost |
 | `a_not_found_from_before_the_upgrade_stays_final` no longer requires that a later attempt settles | that case, which is the expected failure `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks` |
-| half of the simulator's seeds run the real client instead of the imitated banks (69b7fea) | a bug that needs the imitation's unlimited resends now gets half of the seeds. That includes the seeds of `seeds_that_have_failed_pass`, which all failed with the imitation |
 | `statement_names_a_usable_start_after_all_nodes_have_lost_their_history` retries its later period with new bounds | a period after the loss that is refused at first. The old test required one fixed bound to work at once, but the error no longer names such a bound |
 | the expected failures for a withholding note and for a count after an unknown label now require the payment (be030f2) | a row that is paid under `already paid by cheque`, or against `Aantal: 2`. Neither was fixed: `docs/files.md` now states both as the rule |
 

@@ -34,7 +34,9 @@ pub use banks::{Load, LoadId, Mix};
 pub use checker::History;
 pub use config::{RealBanks, SimulationConfig, WorkCosts};
 pub use disk::{DiskImage, SimulatedDisk};
-pub use exploration::{SeedRun, repair_nodes_in_turn, revoke_key_during_outage, run_seed};
+pub use exploration::{
+    SeedRun, repair_nodes_in_turn, revoke_key_during_outage, run_seed, run_seed_with,
+};
 pub use fault::{BackupForgery, CrashKind, DiskDamage, Fault, FaultId, Restore};
 pub use fingerprint::Fingerprint;
 pub use network::{LinkConditions, Topology};

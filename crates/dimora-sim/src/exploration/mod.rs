@@ -17,7 +17,7 @@ use dimora_types::Role;
 use self::injector::Injector;
 pub use self::procedures::{repair_nodes_in_turn, revoke_key_during_outage};
 use crate::violation::catch_panic;
-use crate::{CrashKind, DiskDamage, Load, Mix, Random, Simulation, Violation};
+use crate::{CrashKind, DiskDamage, Load, Mix, Random, Simulation, SimulationConfig, Violation};
 
 /// The simulated time within which a healed cluster must make progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,10 +35,15 @@ pub struct SeedRun {
 
 /// Runs `seed`. A panic anywhere in the production code is reported as a violation.
 pub fn run_seed(seed: u64, is_traced: bool) -> SeedRun {
+    run_seed_with(seed, |config| config.is_traced = is_traced)
+}
+
+/// Runs `seed` after `customize` has changed the configuration that it draws.
+pub fn run_seed_with(seed: u64, customize: impl FnOnce(&mut SimulationConfig)) -> SeedRun {
     let mut random = Random::new(seed);
     let mut config = configuration::draw_config(&mut random.fork_stream());
-    config.is_traced = is_traced;
-    if is_traced {
+    customize(&mut config);
+    if config.is_traced {
         eprintln!("{:?}\n{:?}", config.topology, config.consensus);
     }
     let mut simulation = Simulation::new(config);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use dimora_sim::{Load, Mix, Simulation, run_seed};
+use dimora_sim::{Load, Mix, Simulation, run_seed, run_seed_with};
 use dimora_types::{Operation, Outcome};
 
 use crate::support::{TestResult, build_small_config, from_s};
@@ -18,10 +18,18 @@ const FAILED_SEEDS: &[u64] = &[
     291_436, 293_641, 295_976, 369_541, 400_565, 778_251, 793_769, 3_091_925,
 ];
 
+/// A seed that draws the real client runs with the imitated banks too, whose resends are unlimited.
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
-        if let Err(violation) = run_seed(seed, false).result {
+        let mut has_real_banks = false;
+        let run = run_seed_with(seed, |config| has_real_banks = config.real_banks.is_some());
+        if let Err(violation) = run.result {
             panic!("`dimora-sim replay {seed}` fails: {violation}");
+        }
+        if has_real_banks
+            && let Err(violation) = run_seed_with(seed, |config| config.real_banks = None).result
+        {
+            panic!("seed {seed} fails with `real_banks = None`: {violation}");
         }
     }
 }
