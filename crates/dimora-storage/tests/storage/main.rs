@@ -18,6 +18,7 @@ mod history;
 mod hung_archive;
 mod id_window;
 mod identity;
+mod index_model;
 mod known_issues;
 mod large_window;
 mod maintenance;
