@@ -30,11 +30,14 @@ censor costs 0.9 s. A master that censors the bank holds five lanes, is replaced
 ## On real processes
 
 `scenarios/performance/busy-bank.toml` with `--presign`: 4 nodes, and 24,000 requests/s of one transfer each, three quarters from one bank,
-which gets two entry nodes. Nodes and banks shared 4 cores of a host with a load average of about 100. The builds ran alternately. Each cell
+which gets two entry nodes. Nodes and banks shared 4 cores of a host with a load average of about 100, and later 40. The builds ran alternately. Each cell
 is one run: p50 / p99 / longest wait in ms, and in brackets the generator's lateness at p99. Every transfer settled, with no replacement.
 
 | links | one entry node | several |
 |---|---|---|
+| 70 Mbit/s, later, while the 4 cores had idle time | 314 / 851 / 962 (7) | 223 / 348 / 419 (4) |
+| | 269 / 610 / 705 (4) | 215 / 300 / 330 (3) |
+| | 292 / 766 / 886 (5) | 204 / 256 / 282 (1) |
 | 70 Mbit/s | 494 / 939 / 1,041 (19) | 230 / 534 / 648 (10) |
 | | 380 / 947 / 1,312 (27) | 229 / 329 / 367 (8) |
 | | 444 / 895 / 1,071 (14) | **842 / 4,014 / 4,738 (156)** |
@@ -47,9 +50,9 @@ is one run: p50 / p99 / longest wait in ms, and in brackets the generator's late
 | | 349 / 761 / 949 (46) | 300 / 1,314 / 1,600 (74) |
 | | **862 / 3,725 / 4,637 (256)** | 275 / 842 / 1,131 (44) |
 
-Where the generator was on time, the median on the slow links falls by 40 to 50%. On fast links no difference shows, and the testbed's
+Where the generator was on time, the median on the slow links falls by 20 to 50%, and p99 by about half. On fast links no difference shows, and the testbed's
 processor time was 7.0 to 7.8 s before and 7.0 to 7.9 s after. The three bold runs most likely lacked processor time: the nodes got 1.3 cores
-instead of 1.6 to 1.8, and in the one whose threads were examined, the late generator was only 16% busy. They were not repeated on idle cores.
+instead of 1.6 to 1.8, and in the one whose threads were examined, the late generator was only 16% busy. No run on the quieter host showed it.
 
 After the pause two entry nodes have little room on such links. In one run the nodes sent a fifth more bytes, and the median stayed near 1 s
 to the end. The count of entry nodes follows the bank's rate alone, and not the links' capacity. 13 real nodes were not measured.
