@@ -10,6 +10,7 @@ document promised an order among a bank's concurrent requests, and the bank guid
 |---|---|---|
 | A request goes to the node that holds the fewest | round robin | A slow or censoring node stops getting requests before anything is proved |
 | The rate must last for two windows of 200 ms | a moving average | One burst, such as a file on a slow uplink, would share that uplink among several connections |
+| Requests over 16 KiB are neither counted nor divided | dividing all, as at first | A file of 220,000 rows with cover for 200,000 paid later rows and rejected earlier ones in 9 of 10 imports on 4 local nodes, against 0 of 10 with one entry node. The cost is that one node's link still limits a bank's large requests |
 | The rate of submissions | the rate of receipts | A full link keeps the receipts below the threshold |
 | At most f+1 nodes | all nodes | Further nodes are farther away, and f+1 divide the 1.8 Gbit/s to 0.4 |
 | The periodic read is compared with the slowest entry node | with the median latency | The median hides one node that delays its share |

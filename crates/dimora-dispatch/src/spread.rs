@@ -7,6 +7,9 @@
 //! stops getting new requests before anything is proved, and the rules of `entry` judge it like any
 //! holder. The requests that leave a node are divided too, since they can fill another's link, but only
 //! among nodes that are ordering the bank's requests or hold none.
+//!
+//! Large requests are neither counted nor divided. They are usually the parts of a file, and on several
+//! lanes a later part could use up the cover of an earlier one.
 
 use std::time::Duration;
 
@@ -16,13 +19,14 @@ use crate::dispatcher::Dispatcher;
 use crate::health::ConnectionState;
 use crate::node_set::NodeSet;
 use crate::pending::PendingRequest;
+use crate::uploads::LARGE_REQUEST_BYTES;
 
-/// A rate counts once it has lasted for two windows. One burst, such as a file, is better sent in order.
+/// A rate counts once it has lasted for two windows. One burst is better sent in order.
 const WINDOW: Duration = Duration::from_millis(200);
 /// For how long a rate counts after its end.
 const PEAK_LIFETIME: Duration = Duration::from_secs(5);
 
-/// Measures the bytes that the bank submits.
+/// Measures the bytes of the small requests that the bank submits.
 #[derive(Default)]
 pub(crate) struct RateMeter {
     window_index: u128,
@@ -35,6 +39,9 @@ pub(crate) struct RateMeter {
 
 impl RateMeter {
     pub fn record_request(&mut self, byte_count: usize, now: Duration) {
+        if byte_count > LARGE_REQUEST_BYTES {
+            return;
+        }
         let window_index = now.as_millis() / WINDOW.as_millis();
         if window_index != self.window_index {
             let sustained_bytes = self.window_bytes.min(self.previous_window_bytes);
@@ -85,7 +92,7 @@ impl Dispatcher {
         pending: &PendingRequest,
         now: Duration,
     ) -> Option<NodeId> {
-        if !pending.holders.is_empty() {
+        if !pending.holders.is_empty() || pending.request.encoded_len() > LARGE_REQUEST_BYTES {
             return None;
         }
         let is_suitable = |node: &NodeId| {

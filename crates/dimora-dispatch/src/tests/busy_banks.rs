@@ -86,6 +86,33 @@ fn bursts_use_one_entry_node() {
     assert!(receipts.len() >= 5000 && receipts.all(|it| it.lane() == NodeId(0)));
 }
 
+/// Submits the parts of a file for 1 s beside small requests, and returns the lanes of those parts.
+fn list_lanes_of_file(model: &mut Model, requests_per_s: u64) -> Vec<NodeId> {
+    let mut digests = Vec::new();
+    for _ in 0..10 {
+        for _ in 0..3 {
+            let request = model.create_bulk_request(1000);
+            digests.push(request.digest());
+            model.submit(request);
+        }
+        model.run(100, requests_per_s / 10);
+    }
+    model.run(1000, 0);
+    let receipts = model.results.iter().map(|it| it.1.as_ref().unwrap());
+    let parts = receipts.filter(|it| digests.contains(&it.request_digest()));
+    parts.map(|it| it.lane()).collect()
+}
+
+#[test]
+fn parts_of_a_file_use_one_entry_node_at_any_rate() {
+    for (rate, expected_count) in [(10, 1), (FULL_RATE, 5)] {
+        let mut model = create_busy_model(build_config(), rate);
+        assert_eq!(list_lanes_of_file(&mut model, rate), [NodeId(0); 30]);
+        let statistics = model.dispatcher.get_statistics();
+        assert_eq!(statistics.entry_node_count, expected_count);
+    }
+}
+
 #[test]
 fn configured_entry_node_is_the_only_one() {
     let config = DispatchConfig {
