@@ -86,4 +86,4 @@ The storage benchmark, with the real indexes and 3 million random ids, in three 
 
 Wrong guess: a lookup was first weighed as two operations. A lane's rate limit counts operations, so imports took 2 to 2.6 times as long as before, on idle processors. It now weighs one. These lookups are not prepared with their block, and a guard is read once to check it and once to write it. A permanent index whose filters exceed memory was not measured.
 
-With checks on every second id, the simulator's load had about twice its operations, and seed 231423 missed its 60 s for progress. Its lanes have a share of 80 operations, and two nodes withhold. Blocks kept flowing, 12 requests waited, and the seed passed with 600 s. So that was an overload in which single requests starve, and no stall. One id in eight has checks now.
+With checks on every second id, the simulator's load had about twice its operations, and seed 231423 missed its 60 s for progress. Its lanes have a share of 80 operations, and two nodes withhold. Blocks kept flowing, 12 requests waited, and the seed passed with 600 s. So that was an overload in which single requests starve, and no stall. Reducing the load to checks on one id in eight hid that, which was wrong. The heavier load is back, and the fixed seeds and all scripted simulations pass with it. We did not trace which change made that seed pass.

@@ -11,15 +11,14 @@ const GUARD_MODES: [GuardMode; 3] = [
     GuardMode::CheckOnly,
 ];
 
-/// One id in eight has checks. They count as operations, so more would overload the small execution
-/// shares of some seeds, whose rates are chosen to stay below them.
+/// Half of the ids have no checks.
 pub fn derive_checks(TransferId(bytes): TransferId) -> RepeatChecks {
-    if !bytes[0].is_multiple_of(8) {
+    if bytes[0] % 2 == 0 {
         return RepeatChecks::NONE;
     }
     let derive_guard = |bytes: &[u8]| {
         let mode = GUARD_MODES.get(usize::from(bytes[0] % 6))?;
-        Some(Guard::new(&(bytes[1] % 3), &(bytes[2] % 2), *mode))
+        Some(Guard::new(&(bytes[1] % 16), &(bytes[2] % 2), *mode))
     };
     RepeatChecks {
         is_undated: bytes[1] % 2 == 0,
