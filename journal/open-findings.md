@@ -51,6 +51,8 @@ bug has a `bug-*.md` entry. This entry lists what is open; `docs/known-issues.md
 | A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bug-flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
 | A proposal per view is kept | A bound was run, and ended liveness (`bug-proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
 
+The expected failures of overload and outages with the real client are in `real-clients-in-the-simulator.md`.
+
 ## Promises that fixes have narrowed
 
 - A lane's rate has a ceiling of 131,072 operations/s even while no work queues (C30).
@@ -65,13 +67,16 @@ bug has a `bug-*.md` entry. This entry lists what is open; `docs/known-issues.md
 - With lasting syncs of 2.1 s a restarted node needed 26 s to vote, and two restarts 30 s apart stalled payments for 59 s.
 - After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
 - `cluster update` refuses a file whose ACL gives its group nothing if the caller cannot keep that group. The file stays unchanged.
+- One of five overload runs replaced a correct primary under `lag`. Four nodes, each with the threads of a machine of 16 cores, shared three or four cores. One run with the default threads and one of 2d7b256 had none.
+- At 450,000/s offered, four nodes settle only 201,000 to 275,000/s, with no thread over 64% busy (`client-threads.md`).
 - One import took 21 s instead of 3 s on an overloaded host.
-- With twice the operations in the simulator's load, seed 231423 left up to 12 requests unanswered for 60 s while blocks flowed, and passed with 600 s (`repeat-checks.md`).
 
 ## Leads, by reading
 
 These have no test.
 
+- Rounds of 1,024 signatures exceed `MAX_SPARE_SIGNATURE_COUNT` (512) sooner, which can delay the substitution of hostile verifiers.
+- An operator's query that meets a damaged run of the id index is refused as not ready, and starts no rebuild.
 - 2f+1 lists from only hostile and lagging nodes end the comparison of updates.
 - A peer that delays its handshake gets up to 20 s for each response in a repair. A peer link below about 1.7 kB/s closes as silent, since a TLS record has 16 KiB.
 - `--previous` is refused if the segment before the archived ones is damaged. With a snapshot it leaves older segments in the previous directory.
@@ -93,7 +98,6 @@ Each was judged by a model that did not write the change. The other checks that 
 | `a_not_found_from_before_the_upgrade_stays_final` no longer requires that a later attempt settles | that case, which is the expected failure `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks` |
 | `statement_names_a_usable_start_after_all_nodes_have_lost_their_history` retries its later period with new bounds | a period after the loss that is refused at first. The old test required one fixed bound to work at once, but the error no longer names such a bound |
 | the expected failures for a withholding note and for a count after an unknown label now require the payment (be030f2) | a row that is paid under `already paid by cheque`, or against `Aantal: 2`. Neither was fixed: `docs/files.md` now states both as the rule |
-| the simulator's load has repeat checks on one id in eight, and no longer on every second (898920c) | requests that starve in a lasting overload: the load was reduced because seed 231423 failed. It is still above that of 2d7b256. The quick and the once-failed seeds now pass under the heavier load with both kinds of banks; the other tests were not run with it |
 
 ## Seeds, planted bugs and scenarios
 

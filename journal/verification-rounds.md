@@ -47,5 +47,5 @@ It verifies only messages that start with a namespace's length. The trial sets t
 has, and gives all others to today's verifier. Both agreed with the single check on the 196 cases of ZIP-215, on torsion, on every flipped bit and on rounds of up to 1,100.
 In a cluster of 4 nodes at 20,000/s on a busy host, `verify` took 5.4, 4.3 and 4.1 µs per request and node, against 5.8, 6.0 and 5.5.
 
-It is not merged because its gain in capacity is not measured: the quiet host has no IFMA. It also adds 55 crates, with an interface that its authors call alpha, and turns
+The trial is commit f0dcf87, which is in the history without its changes. It is not merged because its gain in capacity is not measured: the quiet host has no IFMA. It also adds 55 crates, with an interface that its authors call alpha, and turns
 on sha2's `zeroize`, which costs about 5 ns per hash. The tag 7 is free to change only until the next release.
