@@ -35,7 +35,9 @@ static RECEIPT_FILES: LazyLock<Vec<ReceiptFile>> = LazyLock::new(|| {
     } = build_history();
     let pairs = block.requests().zip(&receipts).take(3);
     pairs
-        .map(|(request, each)| ReceiptFile::new(*CLUSTER.file.cluster_id(), request.clone(), each))
+        .map(|(request, each)| {
+            ReceiptFile::new(*CLUSTER.file.cluster_id(), request.to_shared(), each)
+        })
         .collect()
 });
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use dimora_ledger::{Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource};
 use dimora_types::{
-    AdminAction, Batch, Block, ClusterFile, Directory, Evidence, NodeId, Operation, Signed,
-    SignedRequest, Submitter, TransferKey, TransferRecord, View,
+    AdminAction, Batch, Block, ClusterFile, Directory, Evidence, NodeId, Operation, RequestList,
+    Signed, SignedRequest, Submitter, TransferKey, TransferRecord, View,
 };
 
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -66,9 +66,9 @@ fn has_key_command(block: &Block, owner: NodeId) -> bool {
 
 fn select_operator_requests(mut block: Block) -> Block {
     for batch in &mut block.batches {
-        let mut requests = batch.requests().to_vec();
-        requests.retain(|request| is_operator_request(request));
-        let content = Batch::new(batch.lane(), batch.parent(), batch.timestamp(), requests);
+        let requests = batch.requests().iter().filter(|it| is_operator_request(it));
+        let requests = RequestList::new(requests);
+        let content = Batch::from_list(batch.lane(), batch.parent(), batch.timestamp(), requests);
         *batch = Arc::new(Signed::from_parts(
             batch.signer(),
             content,

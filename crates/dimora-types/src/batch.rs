@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::batch_banks::BatchBanks;
 use crate::batch_verifier::BatchVerifier;
-use crate::encoding::decode_list;
 use crate::hash::{Digest, Hasher, Link, Tip};
 use crate::ids::{Height, NodeId, Timestamp};
 use crate::request::SignedRequest;
+use crate::request_list::RequestList;
 use crate::signed::{Signable, Signed};
 
 pub const MAX_BATCH_REQUEST_COUNT: usize = 1024;
@@ -27,8 +27,8 @@ pub struct Batch {
     lane: NodeId,
     parent: Tip,
     timestamp: Timestamp,
-    requests: Vec<Arc<SignedRequest>>,
-    /// The sums are kept because a pass over the requests costs a cache miss for each.
+    requests: RequestList,
+    /// The sums are kept so that the core needs no pass over the requests.
     #[borsh(skip)]
     payload_bytes: usize,
     #[borsh(skip)]
@@ -48,13 +48,25 @@ impl Batch {
         timestamp: Timestamp,
         requests: Vec<Arc<SignedRequest>>,
     ) -> Self {
+        let requests = RequestList::new(requests.iter().map(Arc::as_ref));
+        Self::from_list(lane, parent, timestamp, requests)
+    }
+
+    pub fn from_list(
+        lane: NodeId,
+        parent: Tip,
+        timestamp: Timestamp,
+        requests: RequestList,
+    ) -> Self {
+        let sum_up =
+            |count: fn(&SignedRequest) -> usize| requests.as_slice().iter().map(count).sum();
         Self {
             lane,
             parent,
             timestamp,
-            payload_bytes: requests.iter().map(|it| it.encoded_len()).sum(),
-            transfer_count: requests.iter().map(|it| it.transfer_count()).sum(),
-            operation_count: requests.iter().map(|it| it.operation_count()).sum(),
+            payload_bytes: sum_up(SignedRequest::encoded_len),
+            transfer_count: sum_up(SignedRequest::transfer_count),
+            operation_count: sum_up(SignedRequest::operation_count),
             requests,
             link: OnceLock::new(),
             banks: OnceLock::new(),
@@ -78,11 +90,11 @@ impl Batch {
         self.timestamp
     }
 
-    pub fn requests(&self) -> &[Arc<SignedRequest>] {
-        &self.requests
+    pub fn requests(&self) -> &[SignedRequest] {
+        self.requests.as_slice()
     }
 
-    /// The encoded size of the requests.
+    /// The encoded size of the requests, each with its own copy of its sender.
     pub fn payload_bytes(&self) -> usize {
         self.payload_bytes
     }
@@ -100,10 +112,10 @@ impl Batch {
     pub fn banks(&self) -> &BatchBanks {
         self.banks.get_or_init(|| {
             let submitters = self
-                .requests
+                .requests()
                 .iter()
                 .filter_map(|it| it.submitter().as_bank());
-            BatchBanks::new(submitters, self.requests.iter().flat_map(|it| it.banks()))
+            BatchBanks::new(submitters, self.requests().iter().flat_map(|it| it.banks()))
         })
     }
 
@@ -113,7 +125,7 @@ impl Batch {
             hasher.add(&self.lane).add(&self.timestamp);
             // A request's digest does not cover its signature, but the validity of a batch must
             // be a function of the batch's digest.
-            for request in &self.requests {
+            for request in self.requests() {
                 hasher
                     .add(&request.digest())
                     .add(&request.public_key())
@@ -128,7 +140,7 @@ impl Batch {
 
     /// Adds the signature of every request to `verifier`.
     pub fn add_signatures(&self, cluster_id: &Digest, verifier: &mut BatchVerifier) {
-        for request in &self.requests {
+        for request in self.requests() {
             let message = request.signing_digest(cluster_id);
             verifier.add(&request.public_key(), &message, &request.signature());
         }
@@ -161,9 +173,8 @@ impl SignedBatch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (lane, parent, timestamp) = BorshDeserialize::deserialize_reader(reader)?;
-        let requests = decode_list::<MAX_BATCH_REQUEST_COUNT, _>(reader)?;
-        let batch = Self::new(lane, parent, timestamp, requests);
+        let (lane, parent, timestamp, requests) = BorshDeserialize::deserialize_reader(reader)?;
+        let batch = Self::from_list(lane, parent, timestamp, requests);
         // The requests are still in this thread's cache.
         batch.banks();
         Ok(batch)

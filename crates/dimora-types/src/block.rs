@@ -56,7 +56,7 @@ impl Block {
         self.proposal.rule_version
     }
 
-    pub fn requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {
+    pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> {
         self.batches.iter().flat_map(|batch| batch.requests())
     }
 
@@ -83,16 +83,6 @@ impl Block {
             }
         }
         Vec::new()
-    }
-
-    /// Like [`Self::requests`], but loads each batch's bodies first, so that the cache misses overlap.
-    pub fn prefetch_requests(&self) -> impl Iterator<Item = &Arc<SignedRequest>> {
-        self.batches.iter().flat_map(|batch| {
-            let bodies = batch.requests().iter().map(|request| request.split_body());
-            let ends = bodies.flat_map(|(sender, operation)| [sender.first(), operation.last()]);
-            std::hint::black_box(ends.flatten().fold(0, |bits, byte| bits | byte));
-            batch.requests()
-        })
     }
 
     /// Returns the commands that operators have submitted, whether or not they execute.

@@ -74,7 +74,11 @@ pub(crate) fn hash_short_input(domain: &'static str, parts: &[&[u8]]) -> Digest 
     ];
     const MAX_INPUT_BYTES: usize = 200;
     if domain.len() + parts.iter().map(|part| part.len()).sum::<usize>() > MAX_INPUT_BYTES {
-        return Hasher::new(domain).add_bytes(&parts.concat()).finish();
+        let mut hasher = Hasher::new(domain);
+        return parts
+            .iter()
+            .fold(&mut hasher, |hasher, part| hasher.add_bytes(part))
+            .finish();
     }
     let (mut blocks, mut length) = ([[0; 64]; 4], 0);
     let bytes = blocks.as_flattened_mut();

@@ -140,7 +140,7 @@ impl Mempool {
     pub fn requeue_requests(&mut self, env: &Environment, batch: &Batch) {
         for request in batch.requests() {
             if self.resends.forget_request(request) || batch.lane() == env.node {
-                self.queue_request(env, request.clone());
+                self.queue_request(env, request.to_shared());
             }
         }
     }

@@ -160,7 +160,8 @@ impl Resends {
             && let Some(batch) = lane.store().find(tip)
         {
             let requests = batch.requests().iter();
-            awaited.extend(requests.filter(|it| self.forget_request(it)).cloned());
+            let released = requests.filter(|it| self.forget_request(it));
+            awaited.extend(released.map(SignedRequest::to_shared));
             height = tip.height;
         }
         let heights = &mut self.indexed_heights[owner.index()];

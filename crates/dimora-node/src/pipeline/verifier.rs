@@ -99,16 +99,14 @@ fn take_invalid_submissions(
         .collect()
 }
 
-fn list_unsuspected(
-    submissions: &[Submission],
-) -> impl Iterator<Item = &Arc<SignedRequest>> + Clone {
+fn list_unsuspected(submissions: &[Submission]) -> impl Iterator<Item = &SignedRequest> + Clone {
     let unsuspected = submissions.iter().filter(|it| !it.is_suspect);
-    unsuspected.map(|submission| &submission.request)
+    unsuspected.map(|submission| &*submission.request)
 }
 
 fn verify_together<'a>(
     cluster_id: &Digest,
-    requests: impl Iterator<Item = &'a Arc<SignedRequest>>,
+    requests: impl Iterator<Item = &'a SignedRequest>,
 ) -> bool {
     let mut verifier = BatchVerifier::default();
     for request in requests {

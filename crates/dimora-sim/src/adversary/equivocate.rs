@@ -77,7 +77,13 @@ impl Equivocate {
             let parent = self.lane_fork.get_element(batch.parent());
             let parent = parent.map_or(batch.parent(), |parent| parent.tip());
             let timestamp = Timestamp(batch.timestamp().0.saturating_sub(1));
-            let requests = batch.requests().iter().skip(1).rev().cloned().collect();
+            let requests = batch
+                .requests()
+                .iter()
+                .skip(1)
+                .rev()
+                .map(|it| it.to_shared())
+                .collect();
             let fork = Batch::new(batch.lane(), parent, timestamp, requests);
             self.lane_fork
                 .add_element(batch.tip(), context.identity.sign(fork))

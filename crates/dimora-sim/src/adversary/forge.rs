@@ -69,7 +69,11 @@ impl Forge {
         let mut proposal: Proposal = template.proposal.content().clone();
         proposal.parent.height = height.saturating_sub(1);
         let lane_tip = &mut proposal.cut.0[identity.node.index()];
-        let requests = template.requests().take(1).cloned().collect();
+        let requests = template
+            .requests()
+            .take(1)
+            .map(|it| it.to_shared())
+            .collect();
         let batch = identity.sign(Batch::new(
             identity.node,
             *lane_tip,

@@ -45,7 +45,7 @@ impl Behavior for InvalidRequests {
                 block
                     .requests()
                     .take(MAX_SAMPLE_COUNT - self.samples.len())
-                    .cloned(),
+                    .map(SignedRequest::to_shared),
             );
         }
         Some(effect)

@@ -35,7 +35,7 @@ impl PreparedBlock {
     pub fn new(block: &Block, view: &IdView) -> Result<Self> {
         let mut lookups = Vec::with_capacity(block.transfer_count());
         let mut request_offsets = Vec::with_capacity(block.request_count());
-        for request in block.prefetch_requests() {
+        for request in block.requests() {
             request_offsets.push(lookups.len());
             let Some(payer) = request.submitter().as_bank() else {
                 continue;

@@ -16,7 +16,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::{read_varint, write_varint};
-use dimora_types::{Batch, NodeId, Signature, SignedBatch, SignedRequest, Timestamp, Tip};
+use dimora_types::{
+    Batch, NodeId, RequestList, RequestParts, Signature, SignedBatch, SignedRequest, Timestamp, Tip,
+};
 use foldhash::HashMap;
 
 use super::request_table::{TableEntry, compute_table_bytes, read_request_bytes, skip_table};
@@ -234,18 +236,23 @@ impl BatchDecoder {
         stored: &StoredBatch,
         implied_parent: Option<Tip>,
     ) -> Result<Arc<SignedBatch>> {
-        let (mut reader, mut requests) = (&stored.bytes[stored.first_request_index..], Vec::new());
+        let mut reader = &stored.bytes[stored.first_request_index..];
+        let mut fields = Vec::new();
         while !reader.is_empty() {
-            requests.push(Arc::new(
-                self.decode_next_request(stored.offset, &mut reader)?,
-            ));
+            fields.push(self.read_fields(stored.offset, &mut reader)?);
         }
+        let parts: Vec<_> = fields
+            .into_iter()
+            .map(|it| self.resolve_sender(it))
+            .collect();
+        let requests = RequestList::from_parts(&parts);
+        let requests = requests.map_err(|_| self.file.report_damage(stored.offset))?;
         let parent = stored.parent.or(implied_parent);
         let parent = parent.ok_or_else(|| self.file.report_damage(stored.offset))?;
         let (signer, signature) = stored
             .signature
             .unwrap_or((stored.lane, Signature([0; 64])));
-        let batch = Batch::new(stored.lane, parent, stored.timestamp, requests);
+        let batch = Batch::from_list(stored.lane, parent, stored.timestamp, requests);
         Ok(Arc::new(SignedBatch::from_parts(signer, batch, signature)))
     }
 
@@ -277,15 +284,30 @@ impl BatchDecoder {
         batch_offset: u64,
         reader: &mut &[u8],
     ) -> Result<SignedRequest> {
-        let report_damage = || self.file.report_damage(batch_offset);
-        let (offset, operation, signature) = parse_request(reader).map_err(|_| report_damage())?;
-        let sender = match self.senders.entry(offset) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(self.file.read_record(offset, RecordKind::Sender)?)
-            }
-        };
-        let body = [&sender[RECORD_HEADER_BYTES..], operation].concat();
-        SignedRequest::from_parts(body.into(), signature).map_err(|_| report_damage())
+        let fields = self.read_fields(batch_offset, reader)?;
+        let (sender, operation, signature) = self.resolve_sender(fields);
+        SignedRequest::from_parts([sender, operation].concat().into(), signature)
+            .map_err(|_| self.file.report_damage(batch_offset))
+    }
+
+    /// Parses the next request of the batch at `batch_offset`, and loads its sender record.
+    fn read_fields<'a>(
+        &mut self,
+        batch_offset: u64,
+        reader: &mut &'a [u8],
+    ) -> Result<RequestFields<'a>> {
+        let fields = parse_request(reader).map_err(|_| self.file.report_damage(batch_offset))?;
+        let (sender_offset, ..) = fields;
+        if let Entry::Vacant(entry) = self.senders.entry(sender_offset) {
+            entry.insert(self.file.read_record(sender_offset, RecordKind::Sender)?);
+        }
+        Ok(fields)
+    }
+
+    /// `fields` must come from [`Self::read_fields`].
+    fn resolve_sender<'a>(&'a self, fields: RequestFields<'a>) -> RequestParts<'a> {
+        let (sender_offset, operation, signature) = fields;
+        let sender = &self.senders[&sender_offset][RECORD_HEADER_BYTES..];
+        (sender, operation, signature)
     }
 }

@@ -204,7 +204,7 @@ fn a_flipped_bit_in_a_large_batch_spares_the_entries_of_its_other_requests() {
     let has_entry = |request: &&_| SignedRequest::transfer_ids(request).any(|id| id == expected.id);
     let mut batches = script.get_step(1).block.batches.iter();
     let (batch, request) = batches
-        .find_map(|it| Some((it, it.requests().iter().map(|it| &**it).find(has_entry)?)))
+        .find_map(|it| Some((it, it.requests().iter().find(has_entry)?)))
         .unwrap();
     assert!(batch.payload_bytes() > request.encoded_len() + 10_000);
     assert!(

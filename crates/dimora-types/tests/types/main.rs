@@ -1,5 +1,6 @@
 //! Tests of the formats that banks and operators depend on.
 
+mod batch;
 mod cluster;
 mod cluster_updates;
 mod documentation;

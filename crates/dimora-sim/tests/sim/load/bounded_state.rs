@@ -274,8 +274,7 @@ fn evidence_of_views_without_a_commit_stays_within_the_lane_budget() -> TestResu
         let expected_count = 4 * view.0 as usize;
         assert!(simulation.run_until(from_s(20), |it| {
             let requests = it.history().blocks().flat_map(|block| block.requests());
-            let is_evidence =
-                |it: &&Arc<SignedRequest>| matches!(it.submitter(), Submitter::Node(_));
+            let is_evidence = |it: &&SignedRequest| matches!(it.submitter(), Submitter::Node(_));
             requests.filter(is_evidence).count() >= expected_count
         })?);
     }

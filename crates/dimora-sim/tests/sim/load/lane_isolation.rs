@@ -29,7 +29,7 @@ impl Behavior for WithholdAcrossEpochs {
             self.replayed_request = block
                 .requests()
                 .next()
-                .cloned()
+                .map(SignedRequest::to_shared)
                 .or(self.replayed_request.take());
         }
         Some(effect)

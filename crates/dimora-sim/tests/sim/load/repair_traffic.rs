@@ -274,7 +274,8 @@ impl Behavior for SendUnsignedBatches {
     fn filter_send(&mut self, peer: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
         match message {
             PeerMessage::Batch(batch) if peer != self.excluded_node => {
-                let (lane, requests) = (batch.lane(), batch.requests().to_vec());
+                let lane = batch.lane();
+                let requests = batch.requests().iter().map(|it| it.to_shared()).collect();
                 let content = Batch::new(lane, batch.parent(), batch.timestamp(), requests);
                 let unsigned = Signed::from_parts(lane, content, Signature([0; 64]));
                 Verdict::Replace(PeerMessage::Batch(Arc::new(unsigned)))

@@ -158,7 +158,7 @@ impl Behavior for SplitHolders {
                     self.statements.insert(*from, statement.clone());
                 }
                 PeerMessage::Batch(batch) if self.request.is_none() => {
-                    self.request = batch.requests().first().cloned();
+                    self.request = batch.requests().first().map(SignedRequest::to_shared);
                 }
                 // A peer that ends its answers is asked again.
                 PeerMessage::Fetch(Fetch::Batches { id, .. } | Fetch::Blocks { id, .. }) => {
