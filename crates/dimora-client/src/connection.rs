@@ -2,26 +2,19 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dimora_dispatch::{NodeFailure, sanitize_text};
-use dimora_transport::{Connection, FrameReader, FrameWriter, TransportError};
+use dimora_transport::{Connection, FrameReader, TransportError};
 use dimora_types::{ClientMessage, ClusterFile, NodeMessage};
-use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
 use crate::error::ConnectionError;
 use crate::handshake::{adopt_page, connect_to_node};
+use crate::send_queue::SendQueue;
 use crate::session::{ConnectionId, Session};
 
-/// The size at which queued frames are written, even if more are waiting.
-const MAX_WRITE_BYTES: usize = 64 << 10;
-
-pub(crate) async fn run_connection(
-    session: Arc<Session>,
-    id: ConnectionId,
-    messages: mpsc::Receiver<ClientMessage>,
-) {
-    let Err(ConnectionError(failure)) = serve_connection(&session, id, messages).await;
+pub(crate) async fn run_connection(session: Arc<Session>, id: ConnectionId, queue: Arc<SendQueue>) {
+    let Err(ConnectionError(failure)) = serve_connection(&session, id, queue).await;
     tracing::debug!(node = %id.node, %failure, "connection ended");
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_disconnected(id.node, failure, now)
@@ -31,7 +24,7 @@ pub(crate) async fn run_connection(
 async fn serve_connection(
     session: &Arc<Session>,
     id: ConnectionId,
-    messages: mpsc::Receiver<ClientMessage>,
+    queue: Arc<SendQueue>,
 ) -> Result<Infallible, ConnectionError> {
     // The handshake's state is large and short-lived, so it stays out of the task's allocation.
     let (connection, node_key) = Box::pin(connect_to_node(session, id)).await?;
@@ -45,33 +38,18 @@ async fn serve_connection(
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_connected(id.node, now)
     });
-    let sent_count = AtomicUsize::new(0);
+    // The writer has a task of its own, so that a write does not poll the reader. The set aborts it on drop.
+    let mut writer_task = JoinSet::new();
+    writer_task.spawn(queue.clone().write_messages(writer));
     let is_key_replaced = |it: &ClusterFile| it.committee().get_key(id.node) != Some(&node_key);
     tokio::select! {
-        result = read_messages(session, id, reader, &sent_count, after_sequence) => result,
-        result = write_messages(writer, messages, &sent_count) => result,
+        result = read_messages(session, id, reader, &queue, after_sequence) => result,
+        Some(result) = writer_task.join_next() => {
+            Ok(result.unwrap_or(Err(TransportError::Closed))?)
+        }
         () = session.context.wait_for_cluster(is_key_replaced) => {
             Err(NodeFailure::Unreachable("the operators have replaced its key".to_owned()).into())
         }
-    }
-}
-
-async fn write_messages(
-    mut writer: FrameWriter,
-    mut messages: mpsc::Receiver<ClientMessage>,
-    sent_count: &AtomicUsize,
-) -> Result<Infallible, ConnectionError> {
-    loop {
-        writer.queue_message(&messages.recv().await.ok_or(TransportError::Closed)?);
-        let mut message_count = 1;
-        while writer.queued_bytes() < MAX_WRITE_BYTES
-            && let Ok(message) = messages.try_recv()
-        {
-            writer.queue_message(&message);
-            message_count += 1;
-        }
-        sent_count.fetch_add(message_count, Ordering::Relaxed);
-        writer.flush().await?;
     }
 }
 
@@ -79,7 +57,7 @@ async fn read_messages(
     session: &Arc<Session>,
     id: ConnectionId,
     mut reader: FrameReader,
-    sent_count: &AtomicUsize,
+    queue: &SendQueue,
     mut update_sequence: u64,
 ) -> Result<Infallible, ConnectionError> {
     let node = id.node;
@@ -93,7 +71,7 @@ async fn read_messages(
             _ => 1,
         };
         // Otherwise a node could keep the client busy with valid receipts that it never asked for.
-        if answer_count > sent_count.load(Ordering::Relaxed) {
+        if answer_count > queue.get_sent_count() {
             return Err(NodeFailure::Misbehaving("more answers than messages".to_owned()).into());
         }
         match message {

@@ -194,14 +194,12 @@ impl ClusterContext {
         proofs: Vec<OutcomeProof>,
     ) -> Result<Vec<Receipt>, NewReceiptError> {
         let certificate = self.verify_certificate(certificate)?;
-        let verify_proof = |proof: OutcomeProof| {
-            proof.verify(&certificate.header)?;
-            Ok(Receipt {
-                certificate: certificate.clone(),
-                proof,
-            })
+        OutcomeProof::verify_all(&proofs, &certificate.header)?;
+        let create_receipt = |proof| Receipt {
+            certificate: certificate.clone(),
+            proof,
         };
-        proofs.into_iter().map(verify_proof).collect()
+        Ok(proofs.into_iter().map(create_receipt).collect())
     }
 
     /// Returns a verified certificate for the same header. On a cache hit that is the cached one,

@@ -52,6 +52,7 @@ mod pins;
 mod query_size;
 mod renewal;
 mod selection_error;
+mod send_queue;
 mod session;
 mod signer;
 mod statement;

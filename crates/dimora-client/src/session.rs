@@ -1,6 +1,6 @@
 //! Drives the dispatcher with real connections and a real clock.
 //!
-//! A client has one timer task and one task per connection, and none per request. Whoever has an
+//! A client has one timer task and two tasks per connection, and none per request. Whoever has an
 //! input locks the dispatcher and applies its effects. Callbacks run after the lock is released.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use dimora_dispatch::{CallId, DispatchError, Dispatcher, Effect, MAX_QUERY_COUNT, NodeFailure};
 use dimora_transport::Dialer;
-use dimora_types::{Answer, ClientMessage, NodeId, NodeQuery, Query, Receipt, SignedRequest};
+use dimora_types::{Answer, NodeId, NodeQuery, Query, Receipt, SignedRequest};
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
@@ -21,6 +20,7 @@ use crate::connection::run_connection;
 use crate::context::ClusterContext;
 use crate::error::ClientError;
 use crate::query_size::QuerySize;
+use crate::send_queue::SendQueue;
 use crate::signer::Identity;
 
 pub(crate) type ReceiptCallback = Box<dyn FnOnce(Result<Receipt, ClientError>) + Send>;
@@ -74,7 +74,9 @@ pub(crate) struct ConnectionId {
 
 struct ConnectionHandle {
     serial: u64,
-    sender: mpsc::Sender<ClientMessage>,
+    queue: Arc<SendQueue>,
+    /// The number of messages that have ever entered `queue`.
+    queued_count: usize,
     task: AbortHandle,
 }
 
@@ -208,11 +210,15 @@ impl Session {
                 None
             }
             Effect::Send(node, message) => {
-                let ConnectionHandle {
-                    serial, ref sender, ..
-                } = *state.connections[node.index()].as_ref()?;
-                let is_full = matches!(sender.try_send(message), Err(TrySendError::Full(_)));
-                is_full.then_some(DeferredAction::Disconnect(ConnectionId { node, serial }))
+                let connection = state.connections[node.index()].as_mut()?;
+                let unsent_count = connection.queued_count - connection.queue.get_sent_count();
+                if unsent_count >= self.queue_capacity {
+                    let serial = connection.serial;
+                    return Some(DeferredAction::Disconnect(ConnectionId { node, serial }));
+                }
+                connection.queued_count += 1;
+                connection.queue.push_message(message);
+                None
             }
             Effect::Complete(call, result) => Some(DeferredAction::Complete(
                 state.receipt_callbacks.remove(call.0),
@@ -232,14 +238,15 @@ impl Session {
             node,
             serial: state.next_serial,
         };
-        let (sender, receiver) = mpsc::channel(self.queue_capacity);
+        let queue = Arc::<SendQueue>::default();
         let task = self
             .runtime
-            .spawn(run_connection(self.clone(), id, receiver))
+            .spawn(run_connection(self.clone(), id, queue.clone()))
             .abort_handle();
         state.connections[node.index()] = Some(ConnectionHandle {
             serial: id.serial,
-            sender,
+            queue,
+            queued_count: 0,
             task,
         });
     }

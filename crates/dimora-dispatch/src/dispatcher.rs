@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{Committee, Digest, NodeId, Receipt, SignedRequest};
+use smallvec::{SmallVec, smallvec};
 
 use crate::config::DispatchConfig;
 use crate::effect::{CallId, Effect};
@@ -157,12 +158,12 @@ impl Dispatcher {
             held_since: now,
             move_count: 0,
             parked_at: now,
-            holders: Vec::new(),
+            holders: SmallVec::new(),
             recipients: NodeSet::default(),
             failed_holders: NodeSet::default(),
             refusers: NodeSet::default(),
             refusals: Vec::new(),
-            calls: vec![call],
+            calls: smallvec![call],
         };
         self.pending.insert(sequence, pending);
         if !self.parked.is_empty() || !self.add_holder(sequence, now) {

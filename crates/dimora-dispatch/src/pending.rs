@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{NodeId, Refusal, SignedRequest};
+use smallvec::SmallVec;
 
 use crate::effect::CallId;
 use crate::node_set::NodeSet;
@@ -28,7 +29,7 @@ pub(crate) struct PendingRequest {
     /// When the request last had no holder left.
     pub parked_at: Duration,
     /// In the order of sending.
-    pub holders: Vec<Holder>,
+    pub holders: SmallVec<[Holder; 1]>,
     /// Every node that the request was ever sent to.
     pub recipients: NodeSet,
     /// Up to f nodes that have failed the request in a row. The request avoids those that have ended
@@ -38,7 +39,7 @@ pub(crate) struct PendingRequest {
     pub refusers: NodeSet,
     pub refusals: Vec<Refusal>,
     /// More than one if the same request was submitted again while it was pending.
-    pub calls: Vec<CallId>,
+    pub calls: SmallVec<[CallId; 1]>,
 }
 
 impl PendingRequest {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::SignedCommand;
 use crate::batch::SignedBatch;
+use crate::batch_verifier::BatchVerifier;
 use crate::committee::{Committee, MAX_NODE_COUNT};
 use crate::encoding::decode_list;
 use crate::hash::Digest;
@@ -203,6 +204,9 @@ impl BlockCertificate {
             return Err(BlockCertificateError::TooFewReplies { height, required });
         }
         let message = self.header.compute_signing_digest(committee.cluster_id());
+        if self.is_signed_with_first_keys(&message, committee) {
+            return Ok(());
+        }
         let mut ignored = Vec::new();
         for reply in &self.replies {
             if reply.verify(&message, committee) {
@@ -224,5 +228,17 @@ impl BlockCertificate {
             return Err(ignored.swap_remove(0));
         }
         Ok(())
+    }
+
+    /// Checks each reply under its node's first accepted key, in one batch at half the cost.
+    fn is_signed_with_first_keys(&self, message: &Digest, committee: &Committee) -> bool {
+        let mut verifier = BatchVerifier::default();
+        for reply in &self.replies {
+            let Some(key) = committee.get_accepted_keys(reply.node).next() else {
+                return false;
+            };
+            verifier.add(key, message, &reply.signature);
+        }
+        verifier.verify()
     }
 }

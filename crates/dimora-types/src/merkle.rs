@@ -66,20 +66,43 @@ pub struct MerklePath {
     pub siblings: Vec<Digest>,
 }
 
-impl MerklePath {
-    /// Returns the root that this path implies for `leaf`, or `None` if `index` has more bits than
-    /// the path has levels.
-    pub fn compute_root(&self, leaf: Digest) -> Option<Digest> {
-        let (mut digest, mut index) = (leaf, self.index);
-        for sibling in &self.siblings {
-            digest = match index % 2 {
-                0 => hash_children(&digest, sibling),
-                _ => hash_children(sibling, &digest),
-            };
-            index /= 2;
+/// Returns the position in `leaves` of the first leaf whose path does not lead to `root`.
+///
+/// A path is hashed only up to the first node that it shares with the previous one. Above that node
+/// its siblings must equal the previous path's.
+pub fn find_invalid_path<'a>(
+    root: &Digest,
+    leaves: impl IntoIterator<Item = (Digest, &'a MerklePath)>,
+) -> Option<usize> {
+    let mut previous: Option<&MerklePath> = None;
+    // The nodes on the previous path by level, from its leaf to the root.
+    let mut ancestors = [Digest::default(); MAX_MERKLE_DEPTH + 1];
+    leaves.into_iter().position(|(leaf, path)| {
+        let depth = path.siblings.len();
+        if depth > MAX_MERKLE_DEPTH || count_bits(path.index) > depth {
+            return true;
         }
-        (index == 0).then_some(digest)
-    }
+        let (shared_level, shared_node, shared_siblings) = match previous.replace(path) {
+            Some(previous) if previous.siblings.len() == depth => {
+                let level = count_bits(previous.index ^ path.index);
+                (level, ancestors[level], &previous.siblings[level..])
+            }
+            _ => (depth, *root, &[][..]),
+        };
+        ancestors[0] = leaf;
+        for (level, sibling) in path.siblings[..shared_level].iter().enumerate() {
+            ancestors[level + 1] = match (path.index >> level) % 2 {
+                0 => hash_children(&ancestors[level], sibling),
+                _ => hash_children(sibling, &ancestors[level]),
+            };
+        }
+        ancestors[shared_level] != shared_node || path.siblings[shared_level..] != *shared_siblings
+    })
+}
+
+/// Returns the number of binary digits of `value`, without leading zeros.
+fn count_bits(value: u32) -> usize {
+    (u32::BITS - value.leading_zeros()) as usize
 }
 
 fn hash_children(left: &Digest, right: &Digest) -> Digest {
@@ -109,11 +132,48 @@ mod tests {
                         index: claimed_index,
                         ..path.clone()
                     };
-                    let is_accepted = claim.compute_root(*leaf) == Some(tree.root());
+                    let is_accepted = find_invalid_path(&tree.root(), [(*leaf, &claim)]).is_none();
                     assert_eq!(is_accepted, claimed_index as usize == index);
                 }
             }
             assert_eq!(tree.get_path(leaves.len()), None);
+        }
+    }
+
+    #[test]
+    fn path_after_another_is_accepted_exactly_if_it_is_accepted_alone() {
+        let leaves = create_leaves(11);
+        let tree = MerkleTree::build(leaves.clone());
+        let paths: Vec<_> = (0..11).map(|index| tree.get_path(index).unwrap()).collect();
+        let all_leaves = leaves.iter().copied().zip(&paths);
+        assert_eq!(find_invalid_path(&tree.root(), all_leaves.clone()), None);
+        for (leaf, path) in all_leaves.clone() {
+            let mut forgeries = vec![(Digest([1; 32]), path.clone())];
+            let mut add_forgery = |alter: &dyn Fn(&mut MerklePath)| {
+                let mut altered = path.clone();
+                alter(&mut altered);
+                forgeries.push((leaf, altered));
+            };
+            for level in 0..path.siblings.len() {
+                add_forgery(&|path| path.siblings[level].0[0] ^= 1);
+                add_forgery(&|path| path.siblings.truncate(level));
+            }
+            for bit in 0..u32::BITS {
+                add_forgery(&|path| path.index ^= 1 << bit);
+            }
+            for depth in [5, MAX_MERKLE_DEPTH, MAX_MERKLE_DEPTH + 1] {
+                add_forgery(&|path| path.siblings.resize(depth, Digest::default()));
+            }
+            for previous in all_leaves.clone() {
+                assert_eq!(
+                    find_invalid_path(&tree.root(), [previous, (leaf, path)]),
+                    None
+                );
+                for (leaf, path) in &forgeries {
+                    let position = find_invalid_path(&tree.root(), [previous, (*leaf, path)]);
+                    assert_eq!(position, Some(1), "{path:?} after {previous:?}");
+                }
+            }
         }
     }
 

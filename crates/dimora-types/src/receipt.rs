@@ -12,7 +12,7 @@ use crate::committee::Committee;
 use crate::encoding::encode;
 use crate::hash::{Digest, Hasher};
 use crate::ids::{Height, NodeId, Timestamp};
-use crate::merkle::MerklePath;
+use crate::merkle::{MerklePath, find_invalid_path};
 use crate::outcome::Outcome;
 
 /// Returns the Merkle leaf of one request. `lane` carried the request into the block, which tells
@@ -52,15 +52,22 @@ pub enum ReceiptError {
 impl OutcomeProof {
     /// Checks the path against `header`, which the caller must have verified.
     pub fn verify(&self, header: &BlockHeader) -> Result<(), ReceiptError> {
-        let leaf = hash_outcome(&self.request_digest, self.lane, &self.outcome);
-        if self.path.compute_root(leaf) != Some(header.outcome_root) {
-            let (request_digest, height) = (self.request_digest, header.height);
-            return Err(ReceiptError::NotInBlock {
-                request_digest,
-                height,
-            });
+        Self::verify_all(std::slice::from_ref(self), header)
+    }
+
+    /// Like [`Self::verify`] on each of `proofs`. Those with close indexes share most of their hashes.
+    pub fn verify_all(proofs: &[Self], header: &BlockHeader) -> Result<(), ReceiptError> {
+        let leaves = proofs.iter().map(|proof| {
+            let leaf = hash_outcome(&proof.request_digest, proof.lane, &proof.outcome);
+            (leaf, &proof.path)
+        });
+        match find_invalid_path(&header.outcome_root, leaves) {
+            None => Ok(()),
+            Some(index) => Err(ReceiptError::NotInBlock {
+                request_digest: proofs[index].request_digest,
+                height: header.height,
+            }),
         }
-        Ok(())
     }
 }
 

@@ -45,6 +45,7 @@ impl BankSampler {
     }
 }
 
+#[derive(Clone)]
 pub struct Arrival {
     pub time: Duration,
     pub bank: BankId,

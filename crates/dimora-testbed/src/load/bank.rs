@@ -246,7 +246,7 @@ impl BankSet {
         self.submit_request(
             transfer.payee,
             request,
-            Calls::Transfers(vec![call]),
+            Calls::Transfers([call].into()),
             scheduled_us,
         );
         Ok(())

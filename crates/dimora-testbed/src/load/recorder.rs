@@ -5,6 +5,7 @@ use std::sync::Arc;
 use dimora_types::{Outcome, Receipt};
 use parking_lot::Mutex;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use crate::clock::RunClock;
 use crate::history::{AccountSnapshot, Exchange, History, ReadCall, Response, TransferCall};
@@ -16,7 +17,7 @@ pub struct Recorder {
 }
 
 pub enum Calls {
-    Transfers(Vec<TransferCall>),
+    Transfers(SmallVec<[TransferCall; 1]>),
     Read(ReadCall),
 }
 
@@ -46,7 +47,11 @@ impl Recorder {
 
     /// Returns what has ended since the last call.
     pub fn take_history(&self) -> History {
-        std::mem::take(&mut self.history.lock())
+        let mut history = self.history.lock();
+        let mut next = History::default();
+        // The event loop would otherwise copy the records several times while their list grows.
+        next.transfers.reserve(history.transfers.len() * 5 / 4);
+        std::mem::replace(&mut history, next)
     }
 
     /// Like [`Self::take_history`], with the open requests as unanswered. None may end afterwards.

@@ -20,6 +20,7 @@ use crate::scenario::{Banks, IdOrder};
 /// Amounts are log-uniform from 1 to this many minor units.
 const MAX_AMOUNT: f64 = 1e6;
 
+#[derive(Clone)]
 pub struct PreparedArrival {
     pub arrival: Arrival,
     /// `None` for a read, which is signed when it is sent.

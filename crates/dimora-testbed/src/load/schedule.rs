@@ -35,6 +35,8 @@ impl Schedule {
         let bank_set = bank_set.clone();
         match self {
             Self::Presigned(arrivals) => {
+                // The requests stay until the process ends, since freeing each costs several cache misses.
+                let arrivals = arrivals.leak().iter().cloned();
                 runtime.spawn(async move { send_arrivals(arrivals, clock, &bank_set).await });
             }
             Self::Unsigned(arrivals) => {
@@ -82,9 +84,16 @@ fn sign_arrivals(
 }
 
 /// Yields only when no arrival is due. A yield in a backlog would let a busy event loop throttle the load.
-async fn send_arrivals(arrivals: Vec<PreparedArrival>, clock: RunClock, bank_set: &Arc<BankSet>) {
+async fn send_arrivals(
+    arrivals: impl IntoIterator<Item = PreparedArrival>,
+    clock: RunClock,
+    bank_set: &Arc<BankSet>,
+) {
     for prepared in arrivals {
-        sleep_until(Instant::now() + clock.get_remaining(prepared.arrival.time)).await;
+        let remaining = clock.get_remaining(prepared.arrival.time);
+        if !remaining.is_zero() {
+            sleep_until(Instant::now() + remaining).await;
+        }
         exit_on_error(bank_set.serve_arrival(prepared));
     }
 }
