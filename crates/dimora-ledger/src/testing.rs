@@ -9,6 +9,7 @@ use dimora_types::{
     Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, TransferKey, View, hash_value,
 };
 
+pub use crate::id_log::preload::IdPreload;
 use crate::ledger::Ledger;
 
 /// Each bank's opening balance: 1000000.00 EUR.

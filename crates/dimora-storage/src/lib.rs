@@ -31,6 +31,7 @@ mod recovery;
 mod staging;
 mod state;
 mod store;
+pub mod testing;
 mod unconfirmed;
 mod verify;
 mod worker;

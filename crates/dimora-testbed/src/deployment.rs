@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_client::{FoundingError, FoundingRound};
+use dimora_ledger::testing::IdPreload;
 use dimora_types::{
     Amount, BankId, BankSpec, ClusterFile, ClusterSpec, Currency, Money, NodeSpec, OperatorSet,
     PublicKey, RetentionRule, SecretKey,
@@ -42,6 +43,8 @@ pub struct Deployment {
     pub bank_offset: BankOffset,
     pub directory: PathBuf,
     pub cluster: ClusterFile,
+    /// The ids with which the nodes have started.
+    pub preload: Option<IdPreload>,
 }
 
 fn read_text(path: &Path) -> Result<String> {
@@ -144,6 +147,7 @@ impl Deployment {
             bank_offset: BankOffset::default(),
             directory,
             cluster: ClusterFile::new(spec)?,
+            preload: None,
         };
         create_file(
             &deployment.directory.join(CLUSTER_FILE_NAME),
@@ -192,6 +196,7 @@ impl Deployment {
             bank_offset,
             directory: directory.to_owned(),
             cluster,
+            preload: None,
         })
     }
 

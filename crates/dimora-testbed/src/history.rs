@@ -58,6 +58,8 @@ pub enum Purpose {
     /// A payment's id with a different amount.
     Conflict,
     BadSignature,
+    /// A preloaded transfer, sent again.
+    OldId,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -132,6 +134,7 @@ impl Purpose {
             Self::Replay => "replay",
             Self::Conflict => "conflict",
             Self::BadSignature => "bad_signature",
+            Self::OldId => "old_id",
         }
     }
 }

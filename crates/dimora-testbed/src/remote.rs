@@ -49,6 +49,10 @@ impl RemoteCluster {
         region: Option<usize>,
         bank_offset: BankOffset,
     ) -> Result<Self> {
+        ensure!(
+            scenario.cluster.preloaded_id_count == 0,
+            "cluster.preloaded_id_count needs nodes that the testbed starts, so not --attach"
+        );
         for event in &scenario.events {
             let is_bank_event =
                 matches!(event.action, Action::Traffic(_) | Action::BankFault { .. });

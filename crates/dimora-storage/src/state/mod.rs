@@ -87,7 +87,7 @@ impl State {
             next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
             uses_threads: options.uses_threads,
         };
-        let ledger = Ledger::decode_snapshot(&source.cluster, &checkpoint.ledger)?;
+        let ledger = Ledger::decode_own_snapshot(&source.cluster, &checkpoint.ledger)?;
         let ids = PerLog::open(&context, options, checkpoint.ids, &ledger)?;
         let shared = &source.shared;
         shared.checkpoint.set_height(ledger.height());

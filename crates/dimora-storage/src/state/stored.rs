@@ -69,7 +69,7 @@ pub(crate) fn read_checked_ledger(log: &LogReader, cluster: &ClusterFile) -> Res
     let Some(checkpoint) = tolerate_damage(read_checkpoint(&log.directory))?.flatten() else {
         return Ok(Ledger::new(cluster));
     };
-    let ledger = Ledger::decode_snapshot(cluster, &checkpoint.ledger)?;
+    let ledger = Ledger::decode_own_snapshot(cluster, &checkpoint.ledger)?;
     let (height, tip) = (ledger.height(), checkpoint.last_proposal.map(|it| it.tip()));
     let is_other_chain =
         (log.find_block(height)).is_ok_and(|block| Some(block.record.proposal.tip()) != tip);

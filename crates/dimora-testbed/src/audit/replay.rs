@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use dimora_ledger::testing::IdPreload;
 use dimora_ledger::{
     Ledger, LedgerStore, MemoryPages, PageRecords, Posting, RecordLocation, TransferSource,
 };
@@ -27,6 +28,7 @@ const READ_AHEAD_COUNT: usize = 64;
 
 #[derive(Default)]
 struct ReplayStore {
+    preload: Option<IdPreload>,
     records: foldhash::HashMap<TransferKey, TransferRecord>,
     permanent_records: foldhash::HashMap<TransferKey, TransferRecord>,
     pages: MemoryPages,
@@ -42,7 +44,8 @@ impl LedgerStore for ReplayStore {
         key: &TransferKey,
         _: Option<TransferSource>,
     ) -> Result<Option<TransferRecord>, Infallible> {
-        Ok(self.records.get(key).copied())
+        let record = self.records.get(key).copied();
+        Ok(record.or_else(|| self.preload?.find_record(key)))
     }
 
     fn put_record(
@@ -140,8 +143,10 @@ impl StoredLogs {
     }
 }
 
+/// `ledger` is the state before block 1.
 pub fn replay_ledger(
     deployment: &Deployment,
+    mut ledger: Ledger,
     StoredLogs { readers, chains }: StoredLogs,
     openings: &[AccountSnapshot],
     views: &mut ViewLog,
@@ -153,9 +158,10 @@ pub fn replay_ledger(
     });
     let mut store = ReplayStore {
         accounts: accounts.collect(),
+        preload: deployment.preload,
         ..ReplayStore::default()
     };
-    let (mut ledger, mut view) = (Ledger::new(&deployment.cluster), View::default());
+    let mut view = View::default();
     let last_height = readers
         .iter()
         .map(Reader::get_last_height)

@@ -20,7 +20,7 @@ use dimora_types::{AccountEntry, BankId, Digest, Direction, EntryKind, Height, T
 pub use liveness::check_liveness;
 pub use violation::{ViolationKind, Violations};
 
-use crate::history::{AccountSnapshot, History};
+use crate::history::{AccountSnapshot, History, Purpose};
 
 /// The ledger as the nodes hold it after a run.
 #[derive(Clone, Debug, Default)]
@@ -77,6 +77,7 @@ pub fn check_safety(history: &History, ledger: &LedgerImage, violations: &Violat
     rayon::scope(|scope| {
         scope.spawn(|_| ordering::check_real_time_order(history, violations));
         scope.spawn(|_| transfers::check_links(&history.transfers, violations));
+        scope.spawn(|_| transfers::check_old_ids(&history.transfers, violations));
         scope.spawn(|_| chains::check_chains(history, ledger, violations));
         scope.spawn(|_| accounts::check_conservation(&ledger.accounts, violations));
         if ledger.accounts.is_empty() {
@@ -93,6 +94,8 @@ fn check_entries(history: &History, accounts: &[Account], violations: &Violation
     history
         .transfers
         .iter()
+        // An entry with a preloaded id then counts as one that no bank has signed.
+        .filter(|call| call.purpose != Purpose::OldId)
         .for_each(|call| calls[call.payer.0 as usize - 1].push(call));
     history
         .reads

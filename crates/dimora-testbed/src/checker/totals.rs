@@ -17,7 +17,7 @@ pub(super) fn check_totals(history: &History, changes: &[BalanceChange], violati
     for call in history
         .transfers
         .iter()
-        .filter(|call| call.purpose != Purpose::BadSignature)
+        .filter(|call| !matches!(call.purpose, Purpose::BadSignature | Purpose::OldId))
     {
         match call.result.map(|result| result.status) {
             Some(TransferStatus::Settled) => settled.push(call),

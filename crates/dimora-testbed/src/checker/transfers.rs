@@ -216,3 +216,16 @@ pub(super) fn check_links(calls: &[TransferCall], violations: &Violations) {
         }
     }
 }
+
+/// Every answer for a preloaded transfer must be its first outcome.
+pub(super) fn check_old_ids(calls: &[TransferCall], violations: &Violations) {
+    for call in calls.iter().filter(|it| it.purpose == Purpose::OldId) {
+        if let Some(result) = call.result
+            && !(result.is_duplicate && result.status == TransferStatus::Settled)
+        {
+            let (id, payer) = (call.id, call.payer);
+            let description = format!("the preloaded id {id} of bank {payer} got {result:?}");
+            violations.add(ViolationKind::WrongOutcome, description);
+        }
+    }
+}

@@ -23,6 +23,12 @@ use crate::scenario::{Action, BankFaultMode, Interval, Occurrence, Scenario};
 
 const ACCEPT_PROBABILITY: f64 = 0.9;
 
+/// One arrival in this many is accompanied by a preloaded id, if there are any.
+const OLD_ID_INTERVAL: u64 = 256;
+
+/// An id that expires sooner is not sent again, since its answer would depend on the latency.
+const MIN_OLD_ID_LIFETIME: Duration = Duration::from_secs(120);
+
 struct BankFault {
     payers: Interval,
     mode: BankFaultMode,
@@ -107,6 +113,17 @@ impl BankSet {
         (self.submitter).submit_request(bank, request.clone(), calls, scheduled_us, follow_up);
         if has_fault(BankFaultMode::Replay) {
             self.send_replay(bank, &request, scheduled_us)?;
+        }
+        let old_id_count = match has_fault(BankFaultMode::OldIds) {
+            true => arrival.transfer_count,
+            false => u32::from(arrival.seed.is_multiple_of(OLD_ID_INTERVAL)),
+        };
+        if old_id_count > 0 {
+            let time = read_wall_clock().saturating_add(MIN_OLD_ID_LIFETIME);
+            let transfers = self.builder.select_old_transfers(bank, old_id_count, time);
+            if !transfers.is_empty() {
+                self.send_transfers(bank, transfers, Purpose::OldId, scheduled_us)?;
+            }
         }
         if has_fault(BankFaultMode::BadSignatures) {
             let builder = &self.builder;

@@ -44,6 +44,7 @@ async fn record_overloaded_payment(retry_overloaded: bool) -> Response {
     });
     let recorder = Recorder::new(RunClock::start_after(Duration::ZERO));
     let builder = RequestBuilder {
+        preload: None,
         settings: scenario.banks.clone(),
         offset: BankOffset(0),
         clients: clients.into(),

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_client::{Client, ClientConfig, ClusterContext};
+use dimora_ledger::testing::IdPreload;
 use dimora_types::{BankId, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 use rand::{RngExt, SeedableRng};
@@ -45,6 +46,7 @@ pub struct GeneratorSetup {
     pub shard: Shard,
     pub placement: BankPlacement,
     pub presigning: Option<Presigning>,
+    pub preload: Option<IdPreload>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -90,6 +92,7 @@ pub fn run_generator() -> Result<()> {
     let builder = RequestBuilder {
         settings: scenario.banks.clone(),
         offset: setup.bank_offset,
+        preload: setup.preload,
         clients: runtime.block_on(async { create_clients(&scenario, &setup, &topology) })?,
     };
     let arrivals = Arrivals::new(&scenario, &setup.shard);

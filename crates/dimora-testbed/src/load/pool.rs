@@ -94,6 +94,7 @@ impl GeneratorPool {
                 shard,
                 placement,
                 presigning,
+                preload: deployment.preload,
             });
             processes.push(process);
         }

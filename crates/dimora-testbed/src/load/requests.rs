@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use dimora_client::Client;
+use dimora_ledger::testing::IdPreload;
 use dimora_types::{
     Amount, BankId, Currency, Operation, Reference, Signature, SignedRequest, Submitter, Timestamp,
     Transfer, TransferId, UnsignedRequest,
@@ -31,6 +32,7 @@ pub struct PreparedArrival {
 pub struct RequestBuilder {
     pub settings: Banks,
     pub offset: BankOffset,
+    pub preload: Option<IdPreload>,
     /// All banks, by rank minus 1, since any may be the payee of a two-phase transfer.
     pub clients: Vec<Client>,
 }
@@ -84,6 +86,21 @@ impl RequestBuilder {
             })
         };
         (1..=arrival.transfer_count).map(build_transfer).collect()
+    }
+
+    /// Returns up to `count` preloaded transfers of `payer`, of any age, that are still retained at `time`.
+    pub fn select_old_transfers(
+        &self,
+        payer: BankId,
+        count: u32,
+        time: Timestamp,
+    ) -> Vec<Transfer> {
+        let select_transfer = |_| {
+            let preload = self.preload.as_ref()?;
+            let index = preload.select_index(payer, rand::random())?;
+            (preload.get_expiry(index) >= time).then(|| preload.build_transfer(index))
+        };
+        (0..count).filter_map(select_transfer).collect()
     }
 
     pub fn sign_transfers(

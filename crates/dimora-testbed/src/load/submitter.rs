@@ -93,7 +93,7 @@ impl Submitter {
 
 impl<OnReceipt: FnOnce(&SignedRequest, &Receipt) + Send + 'static> Submission<OnReceipt> {
     fn retries_overloaded(&self) -> bool {
-        self.submitter.retry_overloaded && self.purpose.is_some()
+        self.submitter.retry_overloaded && self.purpose.is_some_and(|it| it != Purpose::OldId)
     }
 
     fn start_attempt(self) {

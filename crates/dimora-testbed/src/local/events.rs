@@ -5,7 +5,7 @@ use dimora_types::View;
 use rand::RngExt;
 
 use super::LocalCluster;
-use super::disk_events::{copy_directory, corrupt_directory, remove_directory};
+use super::disk_events::{copy_directory, corrupt_directory, evict_directory, remove_directory};
 use super::faults::ActiveEvent;
 use super::process::NodeProcess;
 use super::selection::SelectionContext;
@@ -84,6 +84,11 @@ impl LocalCluster {
                     self.kill_nodes(nodes, false)?;
                 }
                 self.start_nodes(nodes)?;
+            }
+            Action::DropCache {} => {
+                for node in nodes.iter() {
+                    evict_directory(&self.deployment.get_node_path(*node, DATA_DIRECTORY))?;
+                }
             }
             Action::CopyDisk {}
             | Action::WipeDisk {}
@@ -220,7 +225,8 @@ impl LocalCluster {
         );
         match action {
             Action::CorruptDisk { bit_count } => {
-                corrupt_directory(&data, bit_count.unwrap_or(1), &mut self.rng)?
+                let is_preloaded = self.deployment.preload.is_some();
+                corrupt_directory(&data, bit_count.unwrap_or(1), is_preloaded, &mut self.rng)?
             }
             Action::RestoreDisk {} => {
                 ensure!(

@@ -5,6 +5,7 @@
 mod disk_events;
 mod events;
 mod faults;
+mod preload;
 mod process;
 mod selection;
 mod shutdown;
@@ -15,6 +16,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use dimora_ledger::Ledger;
 use dimora_types::{Height, ReplicaStatus, Role};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -40,6 +42,8 @@ pub struct LocalCluster {
     nodes: Vec<NodeProcess>,
     shaper: Option<Shaper>,
     deployment: Deployment,
+    /// The state before block 1.
+    opening_ledger: Ledger,
     clock: Option<RunClock>,
     rng: ChaCha8Rng,
     /// By occurrence index.
@@ -77,7 +81,9 @@ impl LocalCluster {
         };
         let listen_host = (shaper.as_ref()).map_or(Ipv4Addr::LOCALHOST, Shaper::get_listen_host);
         let texts: Vec<_> = addresses.iter().map(ToString::to_string).collect();
-        let deployment = Deployment::create(directory, scenario, &texts, get_route)?;
+        let mut deployment = Deployment::create(directory, scenario, &texts, get_route)?;
+        let opening_ledger =
+            preload::preload_nodes(&mut deployment, scenario).context("cannot preload the ids")?;
         let has_action =
             |is_match: fn(&Action) -> bool| scenario.events.iter().any(|it| is_match(&it.action));
         let mut nodes = Vec::new();
@@ -107,6 +113,7 @@ impl LocalCluster {
             nodes,
             shaper,
             deployment,
+            opening_ledger,
             clock: None,
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             active_events: BTreeMap::new(),

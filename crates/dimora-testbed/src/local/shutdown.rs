@@ -49,7 +49,15 @@ impl LocalCluster {
         } else {
             let statements = self.read_statement_samples(openings, violations);
             let logs = self.stop_nodes(&mut usages, violations)?;
-            let ledger = replay_ledger(&self.deployment, logs, openings, &mut views, violations)?;
+            let opening_ledger = self.opening_ledger.clone();
+            let ledger = replay_ledger(
+                &self.deployment,
+                opening_ledger,
+                logs,
+                openings,
+                &mut views,
+                violations,
+            )?;
             for (bank, statement) in statements {
                 if !ledger.accounts[bank.0 as usize - 1]
                     .entries

@@ -75,6 +75,9 @@ impl Report {
             quorum_outages: replacements::list_quorum_outages(history, &observed.faults),
             events: observed.events,
             testbed_cpu_s: observed.testbed_cpu_s,
+            replayed_old_id_count: (history.transfers.iter())
+                .filter(|call| call.purpose == Purpose::OldId && call.result.is_some())
+                .count(),
             is_presigned: scenario.is_presigned,
             goodput_per_s: measure_goodput_per_s(scenario, history),
             attempt_ms: Latency::measure(

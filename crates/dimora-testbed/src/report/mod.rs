@@ -45,6 +45,8 @@ pub struct Report {
     /// CPU time of the load generators and the link shaper.
     pub testbed_cpu_s: f64,
     pub is_presigned: bool,
+    /// The preloaded transfers that were sent again and answered.
+    pub replayed_old_id_count: usize,
     /// Payments whose receipt arrived during the load, or during `expect.goodput_window_s`.
     pub goodput_per_s: f64,
     /// From each submission to the client library until its receipt, refusal or timeout.

@@ -18,6 +18,7 @@ pub enum Action {
     PowerLoss {},
     WipeDisk {},
     CopyDisk {},
+    DropCache {},
     RestoreDisk {},
     CorruptDisk {
         bit_count: Option<u32>,
@@ -103,6 +104,8 @@ pub enum BankFaultMode {
     Replay,
     ConflictingIds,
     BadSignatures,
+    /// Each transfer is accompanied by a preloaded one of any age.
+    OldIds,
 }
 
 impl Action {
@@ -175,7 +178,13 @@ impl Action {
                 banks.validate_ranks("payers", *payers)?;
                 banks.validate_ranks("payees", *payees)?;
             }
-            Self::BankFault { payers, .. } => banks.validate_ranks("payers", *payers)?,
+            Self::BankFault { payers, mode } => {
+                ensure!(
+                    *mode != BankFaultMode::OldIds || scenario.cluster.preloaded_id_count > 0,
+                    "mode \"old_ids\" needs cluster.preloaded_id_count"
+                );
+                banks.validate_ranks("payers", *payers)?;
+            }
             Self::Traffic(traffic) => traffic.validate(scenario)?,
             _ => {}
         }

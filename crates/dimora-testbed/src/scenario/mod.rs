@@ -33,6 +33,7 @@ pub use traffic::Traffic;
 pub use values::{Interval, Percent, Quantity, Rate};
 
 const MAX_DURATION_S: f64 = 7.0 * 86_400.0;
+const MAX_PRELOADED_ID_COUNT: u64 = 100_000_000_000;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,6 +79,10 @@ pub struct Cluster {
     pub id_window_s: Option<NonZeroU64>,
     /// Turns pruning on: each node keeps about this much of its log.
     pub pruned_log_mib: Option<u32>,
+    /// Every node starts with this many settled ids.
+    pub preloaded_id_count: u64,
+    /// The preloaded records are those of rule version 1, which are 12 bytes shorter.
+    pub preloads_short_records: bool,
 }
 
 impl Default for Cluster {
@@ -86,6 +91,8 @@ impl Default for Cluster {
             node_count: 13,
             id_window_s: None,
             pruned_log_mib: None,
+            preloaded_id_count: 0,
+            preloads_short_records: false,
         }
     }
 }
@@ -162,6 +169,11 @@ impl Scenario {
         ensure!(
             (4..=MAX_NODE_COUNT).contains(&node_count) && node_count % 3 == 1,
             "cluster.node_count is {node_count}, expected 3f+1 from 4 to {MAX_NODE_COUNT}"
+        );
+        let id_count = self.cluster.preloaded_id_count;
+        ensure!(
+            id_count <= MAX_PRELOADED_ID_COUNT,
+            "cluster.preloaded_id_count is {id_count}, expected at most {MAX_PRELOADED_ID_COUNT}"
         );
         self.get_network()
             .validate(node_count)

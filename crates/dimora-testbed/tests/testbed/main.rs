@@ -4,6 +4,7 @@
 mod attach;
 mod faults;
 mod loss;
+mod preload;
 mod presign;
 mod usage;
 
