@@ -1,32 +1,30 @@
 //! The feed of incoming credits, which resumes from a cursor with no gap or repeat.
 //!
-//! The feed is the bank's statements, filtered to credits. While there are none, it polls its entry
-//! node for the next entry, which costs the ledger nothing. That answer is only a hint, so it also
-//! makes an ordered read every few seconds, which no node can falsify.
+//! The feed is the bank's statements, filtered to credits. It starts with an ordered read, and then
+//! follows the client's long polls, which order nothing. While those bring no entry it repeats the
+//! ordered read every few seconds, which names an outage and detects a rollback.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use dimora_types::{AccountEntry, AccountState, Direction, HistoryRange};
+use dimora_types::{AccountEntry, AccountState, AccountTail, Currency, Direction, Height};
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
-use crate::client::Client;
+use crate::client::{Client, Verified};
 use crate::cursor::{Cursor, Position};
+use crate::entry_tail::TailSubscription;
 use crate::error::ClientError;
 use crate::statement::StatementReader;
 
-const HINT_INTERVAL: Duration = Duration::from_millis(200);
-/// The shortest time between two polls of one client, for all of its feeds and currencies. They use
-/// a fifth of the queries that a node allows a bank by default.
-const HINT_SPACING: Duration = Duration::from_millis(25);
 /// The longest time for which a feed that reads only debits reports no cursor.
 const CURSOR_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest time without an ordered read. It bounds the delay of a credit that the entry node
-/// conceals, and of the first credit in a new currency.
+/// The longest time without an entry or an ordered read.
 const ORDERED_READ_INTERVAL: Duration = Duration::from_secs(3);
+
+type Accounts = Verified<Vec<AccountState>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credit {
@@ -72,33 +70,53 @@ struct FeedState {
     cursor: Cursor,
     /// When `cursor` first passed a debit since the last event.
     unreported_since: Option<Instant>,
-    /// The statements of the last ordered read that have unread entries.
+    includes_debits: bool,
+    /// The statements that have unread entries.
     statements: VecDeque<StatementReader>,
     /// The rest of the last page, each with the position after it.
     entries: VecDeque<(AccountEntry, Position)>,
     /// False until the caller's cursor has been compared with the entries that it names.
     is_cursor_verified: bool,
-    /// True if the last ordered read found no new entry.
-    is_idle: bool,
+    /// It precedes the first ordered read, so no entry falls between the two.
+    tail: Option<TailSubscription>,
+    /// The last ordered read, unless an error has followed it.
+    accounts: Option<Accounts>,
+    ordered_read_at: Instant,
 }
 
 impl Client {
     /// Returns the feed of the credits after `cursor`. The feed fails if the cursor counts another
     /// history: with [`ClientError::RolledBack`], or with [`SelectionError::ForeignCursor`](crate::SelectionError).
     pub fn watch_credits(&self, cursor: Cursor) -> CreditFeed {
+        self.create_feed(cursor, false)
+    }
+
+    /// Like [`Self::watch_credits`], but the feed also has the entries in which this bank is the payer.
+    pub fn watch_entries(&self, cursor: Cursor) -> CreditFeed {
+        self.create_feed(cursor, true)
+    }
+
+    fn create_feed(&self, cursor: Cursor, includes_debits: bool) -> CreditFeed {
         let state = FeedState {
             client: self.clone(),
             cursor,
             unreported_since: None,
+            includes_debits,
             statements: VecDeque::new(),
             entries: VecDeque::new(),
             is_cursor_verified: false,
-            is_idle: false,
+            tail: None,
+            accounts: None,
+            ordered_read_at: Instant::now(),
         };
         let events = stream::unfold(state, |mut state| async {
             let event = state.read_event().await;
-            let has_ready_credit =
-                (state.entries.iter()).any(|(entry, _)| entry.direction == Direction::Credit);
+            if event.is_err() {
+                // Their entry counts may be those of a history that has been rolled back.
+                state.statements.clear();
+                state.accounts = None;
+            }
+            let has_ready_credit = (state.entries.iter()).any(|(entry, _)| state.is_listed(entry));
             Some((
                 FeedStep {
                     event,
@@ -115,6 +133,11 @@ impl Client {
 
     /// Returns the cursor that follows every entry so far.
     pub async fn get_latest_cursor(&self) -> Result<Cursor, ClientError> {
+        Ok(self.read_latest_cursor().await?.0)
+    }
+
+    /// Returns the cursor that follows every entry up to the returned height.
+    pub(crate) async fn read_latest_cursor(&self) -> Result<(Cursor, Height), ClientError> {
         let accounts = self.get_accounts().await?;
         let read_position = async |account: &AccountState| {
             let mut statement = StatementReader::new(self, &accounts, account.currency)?;
@@ -123,7 +146,7 @@ impl Client {
             Ok::<_, ClientError>((account.currency, statement.position))
         };
         let positions = try_join_all(accounts.value.iter().map(read_position)).await?;
-        Ok(Cursor(positions.into_iter().collect()))
+        Ok((Cursor(positions.into_iter().collect()), accounts.height()))
     }
 }
 
@@ -156,41 +179,99 @@ impl CreditFeed {
 }
 
 impl FeedState {
+    fn is_listed(&self, entry: &AccountEntry) -> bool {
+        self.includes_debits || entry.direction == Direction::Credit
+    }
+
     async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
         loop {
             if let Some((entry, position)) = self.entries.pop_front() {
                 self.cursor.0.insert(entry.currency, position);
-                if entry.direction == Direction::Credit {
+                if self.is_listed(&entry) {
                     self.unreported_since = None;
                     let cursor = self.cursor.clone();
                     return Ok(FeedEvent::Credit(Box::new(Credit { entry, cursor })));
                 }
                 self.unreported_since.get_or_insert_with(Instant::now);
-            } else if let Some(since) = self.unreported_since
-                && (self.is_idle || since.elapsed() >= CURSOR_REPORT_INTERVAL)
+            } else if (self.unreported_since)
+                .is_some_and(|it| it.elapsed() >= CURSOR_REPORT_INTERVAL)
             {
                 self.unreported_since = None;
                 return Ok(FeedEvent::Cursor(self.cursor.clone()));
             } else if let Some(statement) = self.statements.front_mut() {
-                for entry in read_entries(statement).await? {
-                    let position = Position::from_entry(&statement.history.account, &entry);
-                    self.entries.push_back((entry, position));
-                }
+                let entries = read_entries(statement).await?;
+                self.entries.extend(attach_positions(statement, entries));
                 // The accounts take turns, so that a busy one does not hold up the others.
                 self.statements.rotate_left(1);
                 self.statements.retain(|statement| !statement.is_finished());
+                self.ordered_read_at = Instant::now() + ORDERED_READ_INTERVAL;
             } else {
-                if self.is_idle {
-                    let _ = tokio::time::timeout(ORDERED_READ_INTERVAL, self.wait_for_hint()).await;
-                }
-                self.statements = self.open_statements().await?;
-                self.is_idle = self.statements.is_empty();
+                self.wait_for_entries().await?;
             }
         }
     }
 
-    async fn open_statements(&mut self) -> Result<VecDeque<StatementReader>, ClientError> {
-        let accounts = self.client.get_accounts().await?;
+    /// Returns after an update, an ordered read, or the time at which a cursor is to be reported.
+    async fn wait_for_entries(&mut self) -> Result<(), ClientError> {
+        let (client, bank) = (self.client.clone(), self.client.bank()?);
+        let tail = (self.tail).get_or_insert_with(|| TailSubscription::new(&client, bank));
+        let Some(accounts) = self.accounts.take() else {
+            return self.open_statements(client.get_accounts().await?).await;
+        };
+        let read_accounts = async {
+            sleep_until(self.ordered_read_at).await;
+            client.get_accounts().await
+        };
+        let report_at = (self.unreported_since).map(|since| since + CURSOR_REPORT_INTERVAL);
+        let updates = tokio::select! {
+            biased;
+            updates = tail.receive_updates() => updates,
+            () = sleep_until(report_at.unwrap_or_else(Instant::now)), if report_at.is_some() => Vec::new(),
+            accounts = read_accounts => return self.open_statements(accounts?).await,
+        };
+        let mut currencies: Vec<_> = updates.iter().map(|update| update.currency).collect();
+        currencies.sort_unstable();
+        currencies.dedup();
+        for currency in currencies {
+            self.apply_updates(&accounts, currency, &updates)?;
+        }
+        self.accounts = Some(accounts);
+        Ok(())
+    }
+
+    /// Takes the entries that the updates of `currency` have, and opens a statement for the others.
+    fn apply_updates(
+        &mut self,
+        accounts: &Accounts,
+        currency: Currency,
+        updates: &[Arc<AccountTail>],
+    ) -> Result<(), ClientError> {
+        let updates = updates.iter().filter(|update| update.currency == currency);
+        let position = self.cursor.0.get(&currency).cloned().unwrap_or_default();
+        let counts = updates.clone().map(|update| update.entry_count);
+        let Some(entry_count) = counts.max().filter(|count| *count > position.sequence) else {
+            return Ok(());
+        };
+        let mut statement = StatementReader::from_entry_count(
+            &self.client,
+            accounts,
+            currency,
+            position,
+            entry_count,
+        )?;
+        for update in updates {
+            if let Some(page) = statement.accept_agreed_entries(&update.entries)? {
+                (self.entries).extend(attach_positions(&statement, page.entries));
+            }
+        }
+        if !statement.is_finished() {
+            self.statements.push_back(statement);
+        }
+        self.ordered_read_at = Instant::now() + ORDERED_READ_INTERVAL;
+        Ok(())
+    }
+
+    async fn open_statements(&mut self, accounts: Accounts) -> Result<(), ClientError> {
         for account in &accounts.value {
             self.cursor.0.entry(account.currency).or_default();
         }
@@ -214,32 +295,22 @@ impl FeedState {
             (self.cursor.0).insert(statement.account().currency, statement.position.clone());
         }
         statements.retain(|statement| !statement.is_finished());
-        Ok(statements)
+        self.statements = statements;
+        self.accounts = Some(accounts);
+        self.ordered_read_at = Instant::now() + ORDERED_READ_INTERVAL;
+        Ok(())
     }
+}
 
-    /// Returns once the entry node claims to have an entry after the cursor.
-    async fn wait_for_hint(&self) {
-        loop {
-            sleep(HINT_INTERVAL - HINT_SPACING).await;
-            let Ok(bank) = self.client.bank() else { return };
-            let node = self.client.get_statistics().entry_node;
-            for (&currency, position) in &self.cursor.0 {
-                let first_sequence = position.sequence.saturating_add(1);
-                let range = HistoryRange {
-                    bank,
-                    currency,
-                    first_sequence,
-                    entry_count: 1,
-                };
-                let turn = self.client.session().hint_lock.lock().await;
-                sleep(HINT_SPACING).await;
-                drop(turn);
-                if self.client.query_history(node, range).await.is_ok() {
-                    return;
-                }
-            }
-        }
-    }
+/// Pairs each of `entries`, which are from `statement`, with the position after it.
+fn attach_positions(
+    statement: &StatementReader,
+    entries: Vec<AccountEntry>,
+) -> impl Iterator<Item = (AccountEntry, Position)> {
+    entries.into_iter().map(|entry| {
+        let position = Position::from_entry(&statement.history.account, &entry);
+        (entry, position)
+    })
 }
 
 /// If the next entries are missing, the error names the cursor from which the feed works.

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use dimora_dispatch::NodeFailure;
 use dimora_types::{
-    AccountEntry, Answer, Attestation, Evidence, HistoryRange, NodeId, NodeQuery, ReplicaStatus,
-    Signed, Timestamp, View,
+    Answer, Attestation, Evidence, NodeId, NodeQuery, ReplicaStatus, Signed, Timestamp, View,
 };
 use tokio::sync::oneshot;
 
@@ -101,17 +100,6 @@ impl Client {
     pub async fn request_handover(&self, node: NodeId) -> Result<(), NodeFailure> {
         match self.query_node(node, NodeQuery::Handover).await? {
             Answer::Handover => Ok(()),
-            _ => Err(build_answer_failure()),
-        }
-    }
-
-    pub(crate) async fn query_history(
-        &self,
-        node: NodeId,
-        range: HistoryRange,
-    ) -> Result<Vec<AccountEntry>, NodeFailure> {
-        match self.query_node(node, NodeQuery::History(range)).await? {
-            Answer::History(entries) => Ok(entries),
             _ => Err(build_answer_failure()),
         }
     }

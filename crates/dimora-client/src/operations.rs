@@ -41,10 +41,17 @@ impl Client {
             decision,
             created_at: read_wall_clock(),
         };
-        let answer = self
-            .execute_for_results(&Operation::Resolve(vec![resolution]))
-            .await?;
+        let answer = self.resolve_transfers(vec![resolution]).await?;
         Ok(answer.map_value(|results| results[0]))
+    }
+
+    /// Decides 1 to 8,192 transfers under one signature, and returns their results in order.
+    pub async fn resolve_transfers(
+        &self,
+        resolutions: Vec<Resolution>,
+    ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
+        self.execute_for_results(&Operation::Resolve(resolutions))
+            .await
     }
 
     async fn execute_for_results(

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::config::ClientConfig;
 use crate::connection::run_connection;
 use crate::context::ClusterContext;
+use crate::entry_tail::SharedTail;
 use crate::error::ClientError;
 use crate::query_size::QuerySize;
 use crate::send_queue::SendQueue;
@@ -34,8 +35,7 @@ pub(crate) struct Session {
     pub connect_timeout: Duration,
     pub resend_delay: Duration,
     pub query_size: QuerySize,
-    /// The feeds of this client take turns to hold it before each poll, which limits their rate.
-    pub hint_lock: tokio::sync::Mutex<()>,
+    pub entry_tail: SharedTail,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
     queue_capacity: usize,
@@ -103,7 +103,7 @@ impl Session {
             connect_timeout: config.connect_timeout,
             resend_delay: config.resend_delay,
             query_size: QuerySize::default(),
-            hint_lock: tokio::sync::Mutex::default(),
+            entry_tail: SharedTail::default(),
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),
             runtime: Handle::current(),
             started_at: Instant::now(),

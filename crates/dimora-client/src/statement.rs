@@ -44,6 +44,8 @@ pub struct StatementReader {
     pub(crate) position: Position,
     /// The balance after that entry, if it was read.
     balance: Option<Balance>,
+    /// False if `account` has a later entry count than its balance.
+    has_closing_balance: bool,
 }
 
 impl Client {
@@ -79,7 +81,24 @@ impl StatementReader {
             time: accounts.receipt.time(),
             position: Position::default(),
             balance: None,
+            has_closing_balance: true,
         })
+    }
+
+    /// Returns a feed's reader from `position` up to `entry_count`, which f+1 nodes have reached.
+    pub(crate) fn from_entry_count(
+        client: &Client,
+        accounts: &Verified<Vec<AccountState>>,
+        currency: Currency,
+        position: Position,
+        entry_count: u64,
+    ) -> Result<Self, ClientError> {
+        let mut reader = Self::new(client, accounts, currency)?;
+        reader.account.entry_count = entry_count;
+        reader.history.entry_count = entry_count;
+        reader.position = position;
+        reader.has_closing_balance = false;
+        Ok(reader)
     }
 
     /// The account at [`Self::height`].
@@ -218,9 +237,28 @@ impl StatementReader {
         self.accept_page(entries)
     }
 
+    /// Like [`Self::read_short_page`], from `entries` on which f+1 nodes agree. Returns `None` unless
+    /// they include the entry before the position and the one after it.
+    pub(crate) fn accept_agreed_entries(
+        &mut self,
+        entries: &[AccountEntry],
+    ) -> Result<Option<StatementPage>, ClientError> {
+        let next_sequence = self.position() + 1;
+        let Some(next_index) = entries.iter().position(|it| it.sequence == next_sequence) else {
+            return Ok(None);
+        };
+        match next_index.checked_sub(1) {
+            Some(index) => self.verify_entry(&entries[index])?,
+            None if next_sequence > 1 => return Ok(None),
+            None => {}
+        }
+        self.accept_page(entries[next_index..].to_vec()).map(Some)
+    }
+
     /// Checks the balances of the next `entries`, and moves past them.
     fn accept_page(&mut self, entries: Vec<AccountEntry>) -> Result<StatementPage, ClientError> {
-        let is_last_page = self.position() + entries.len() as u64 == self.account.entry_count;
+        let is_last_page = self.has_closing_balance
+            && self.position() + entries.len() as u64 == self.account.entry_count;
         let imbalance = || ClientError::InvalidAnswer("the balances of a statement do not add up");
         let opening_balance = match (self.balance, entries.first()) {
             (Some(balance), _) => balance,

@@ -52,5 +52,7 @@ impl PendingRequest {
 pub(crate) struct PendingQuery {
     pub node: NodeId,
     pub sent_at: Duration,
+    /// The time for which the node may hold a long poll.
+    pub max_wait: Duration,
     pub call: CallId,
 }

@@ -23,7 +23,9 @@ impl Dispatcher {
         let mut ranking = self.router.ranking().to_vec();
         ranking.sort_by_cached_key(|node| {
             let health = self.router.health(*node);
-            let oldest_query = self.queries.values().find(|query| query.node == *node);
+            let oldest_query = (self.queries.values())
+                .filter(|query| query.node == *node)
+                .min_by_key(|query| query.sent_at + query.max_wait);
             (
                 now < health.slow_query_until
                     || oldest_query.is_some_and(|it| self.is_late(it, now)),
@@ -35,7 +37,7 @@ impl Dispatcher {
     }
 
     fn is_late(&self, query: &PendingQuery, now: Duration) -> bool {
-        now.saturating_sub(query.sent_at) >= self.config.resend_delay
+        now.saturating_sub(query.sent_at) >= query.max_wait + self.config.resend_delay
     }
 
     /// A node that has held a query cannot regain its rank by answering, refusing or disconnecting.
@@ -63,11 +65,16 @@ impl Dispatcher {
             _ if self.queries.len() >= MAX_QUERY_COUNT => NodeFailure::Refused(Refusal::Overloaded),
             _ => {
                 let id = self.allocate_sequence();
+                let max_wait = match &query {
+                    NodeQuery::NewEntries(poll) => Duration::from_millis(poll.max_wait_ms.into()),
+                    _ => Duration::ZERO,
+                };
                 self.queries.insert(
                     id,
                     PendingQuery {
                         node,
                         sent_at: now,
+                        max_wait,
                         call,
                     },
                 );

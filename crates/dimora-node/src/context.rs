@@ -13,6 +13,7 @@ use dimora_types::{
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
 
+use crate::entry_watch::EntryWatch;
 use crate::error::NodeError;
 use crate::founding::FoundingGate;
 use crate::maintenance::RepairInbox;
@@ -42,6 +43,7 @@ pub struct Context {
     pub status: watch::Sender<Arc<ReplicaStatus>>,
     /// The height of the last reply that the core has signed, which the status shows only later.
     pub replied_height: AtomicU64,
+    pub entry_watch: EntryWatch,
     pub repair_inbox: RepairInbox,
     pub founding: FoundingGate,
     /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.

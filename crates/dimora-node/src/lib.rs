@@ -19,6 +19,7 @@ mod config;
 mod config_file;
 mod connection_pool;
 mod context;
+mod entry_watch;
 mod error;
 mod founding;
 mod hooks;

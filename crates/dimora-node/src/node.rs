@@ -142,6 +142,7 @@ impl Node {
             offer_inbox: Default::default(),
             status: watch::Sender::new(Arc::new(core.get_status(clock.read()))),
             replied_height: Default::default(),
+            entry_watch: Default::default(),
             repair_inbox: Default::default(),
             founding: FoundingGate::new(core.is_awaiting_founding()),
             core_events,

@@ -14,11 +14,13 @@ use crate::cluster_update::ClusterUpdate;
 use crate::currency::Currency;
 use crate::customer_details::{DetailsRequest, MAX_PAGE_DETAILS_COUNT, SealedDetails};
 use crate::encoding::decode_list;
+use crate::entry_poll::{AccountTail, EntryPoll};
 use crate::evidence::{Attestation, Evidence};
 use crate::founding::{Founding, FoundingState};
 use crate::hash::Digest;
 use crate::ids::{BankId, Height, Timestamp, View};
 use crate::ledger_query::{LedgerAnswer, LedgerQuery};
+use crate::outcome::MAX_CURRENCY_COUNT;
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
 use crate::signed::Signed;
@@ -102,6 +104,8 @@ pub enum NodeQuery {
     Ledger(LedgerQuery),
     /// Open like [`Self::History`]. A node that has pruned any of the blocks refuses.
     Details(DetailsRequest),
+    /// Open like [`Self::History`].
+    NewEntries(EntryPoll),
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -171,6 +175,10 @@ pub enum Answer {
     Details(
         #[borsh(deserialize_with = "decode_list::<MAX_PAGE_DETAILS_COUNT, _>")]
         Vec<Option<Arc<SealedDetails>>>,
+    ),
+    /// One item for each account of the bank.
+    NewEntries(
+        #[borsh(deserialize_with = "decode_list::<MAX_CURRENCY_COUNT, _>")] Vec<AccountTail>,
     ),
 }
 

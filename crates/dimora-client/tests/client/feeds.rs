@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use dimora_client::{ClientConfig, ClientError, CreditFeed, Cursor, FeedEvent};
+use dimora_client::{ClientConfig, ClientError, CreditFeed, Cursor, FeedEvent, OutcomeWatch};
+use dimora_types::{BankId, Decision, RejectReason, Transfer, TransferKey, TransferStatus};
 use tokio::time::timeout;
 
 use crate::mock::{Lie, MockCluster, create_transfer};
@@ -40,7 +41,7 @@ async fn feed_advances_while_the_nodes_answer_only_small_queries_in_time() {
 
 /// Returns once `feed` waits for a credit.
 async fn wait_until_idle(mock: &MockCluster, feed: &mut CreditFeed) {
-    while (0..4).all(|index| mock.count_history_queries(index) == 0) {
+    while mock.count_polls() == 0 {
         let read = timeout(Duration::from_millis(500), feed.read_credit());
         assert!(read.await.is_err());
     }
@@ -76,15 +77,10 @@ async fn idle_feeds_of_a_client_share_one_rate_of_polls() {
         let mut feed = client.watch_credits(cursor.clone());
         tokio::spawn(async move { feed.read_credit().await });
     }
-    let count_polls = || {
-        (0..4)
-            .map(|it| mock.count_history_queries(it))
-            .sum::<usize>()
-    };
-    while count_polls() < 60 {
+    while mock.count_polls() < 60 {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    let polls_per_s = count_polls() as f64 / started_at.elapsed().as_secs_f64();
+    let polls_per_s = mock.count_polls() as f64 / started_at.elapsed().as_secs_f64();
     assert!(polls_per_s <= 40.0, "{polls_per_s} polls per second");
 }
 
@@ -139,4 +135,60 @@ async fn feed_delivers_every_stored_credit_before_lost_entries() {
         }
     );
     assert!(is_named, "{error}");
+}
+
+#[tokio::test]
+async fn waiting_feed_gets_true_entries_from_its_polls_although_a_node_lies() {
+    for lie in [Lie::AlteredHistory, Lie::ConcealedHistory, Lie::Unreachable] {
+        let mock = MockCluster::start().await;
+        mock.set_lie(1, lie);
+        let mut feed = mock.create_client(2).watch_credits(Cursor::default());
+        wait_until_idle(&mock, &mut feed).await;
+        let payer = mock.create_client(1);
+        // The second request exceeds what one poll returns.
+        for ids in [1..=2, 3..=400, 401..=401] {
+            let transfers = ids.clone().map(|id| create_transfer(id, 2, 1)).collect();
+            payer.send_transfers(transfers).await.unwrap();
+            for id in ids {
+                let credit = timeout(TEST_TIMEOUT, feed.read_credit()).await;
+                let entry = credit.expect("the feed stalls").unwrap().entry;
+                assert_eq!((entry.id, entry.reference.as_str()), (id.into(), ""));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn outcome_watch_has_the_payees_reason_whether_its_feed_starts_before_or_after_it() {
+    let mock = MockCluster::start().await;
+    let (payer, payee) = (mock.create_client(1), mock.create_client(2));
+    let watch = OutcomeWatch::new(payer.clone());
+    let reason = "AC04".parse().unwrap();
+    for id in [1, 2] {
+        let key = TransferKey {
+            payer: BankId(1),
+            id: id.into(),
+        };
+        let early_subscription = (id == 2).then(|| watch.subscribe(key));
+        let transfer = Transfer {
+            is_two_phase: true,
+            ..create_transfer(id, 2, 1)
+        };
+        let reservation = payer.send_transfer(transfer).await.unwrap().value;
+        let decision = payee.resolve_transfer(key, Decision::RejectFor(reason));
+        decision.await.unwrap();
+        let subscription = early_subscription.unwrap_or_else(|| watch.subscribe(key));
+        let outcome = timeout(
+            TEST_TIMEOUT,
+            subscription.wait_for_outcome(reservation.height),
+        );
+        let outcome = outcome.await.expect("the outcome does not arrive");
+        assert_eq!(
+            (outcome.result.status, outcome.payee_reason),
+            (
+                TransferStatus::Rejected(RejectReason::RejectedByPayee),
+                Some(reason)
+            )
+        );
+    }
 }

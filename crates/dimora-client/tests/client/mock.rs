@@ -83,6 +83,7 @@ struct State {
     sent_update_count: usize,
     ignored_query_count: usize,
     history_query_counts: [usize; 4],
+    poll_counts: [usize; 4],
     /// By node, the further queries for an entry's time that are refused as overloaded.
     overload_counts: [usize; 4],
     clock_lead: Duration,
@@ -122,6 +123,7 @@ impl MockCluster {
             fork_index: 0,
             sent_update_count: 0,
             ignored_query_count: 0,
+            poll_counts: [0; 4],
             history_query_counts: [0; 4],
             overload_counts: [0; 4],
             clock_lead: Duration::ZERO,
@@ -224,6 +226,10 @@ impl MockCluster {
 
     pub fn refuse_entry_time_queries_at(&self, node_index: usize, count: usize) {
         self.state.lock().unwrap().overload_counts[node_index] = count;
+    }
+
+    pub fn count_polls(&self) -> usize {
+        self.state.lock().unwrap().poll_counts.iter().sum()
     }
 
     pub fn count_history_queries(&self, node_index: usize) -> usize {
@@ -414,6 +420,13 @@ impl MockCluster {
                 } => NodeMessage::Answer {
                     id,
                     result: self.read_history(node, range),
+                },
+                ClientMessage::Query {
+                    id,
+                    query: NodeQuery::NewEntries(poll),
+                } => NodeMessage::Answer {
+                    id,
+                    result: self.answer_poll(node, &poll),
                 },
                 ClientMessage::Query {
                     id,
@@ -627,9 +640,54 @@ impl MockCluster {
         ))
     }
 
-    fn read_history(&self, node: NodeId, range: HistoryRange) -> Result<Answer, Refusal> {
+    /// Answers at once, as if the wait had ended.
+    fn answer_poll(&self, node: NodeId, poll: &EntryPoll) -> Result<Answer, Refusal> {
         let mut state = self.state.lock().unwrap();
-        state.history_query_counts[node.index()] += 1;
+        state.poll_counts[node.index()] += 1;
+        let lie = state.lies[node.index()];
+        let accounts = state.ledger.get_accounts(poll.bank).to_vec();
+        drop(state);
+        let build_tail = |account: AccountState| {
+            let first_sequence = poll.get_known_count(account.currency).max(1);
+            let entry_count = (account.entry_count + 1).saturating_sub(first_sequence);
+            let range = HistoryRange {
+                bank: poll.bank,
+                currency: account.currency,
+                first_sequence,
+                entry_count: entry_count as u32,
+            };
+            let is_sent = (1..=MAX_POLL_ENTRY_COUNT as u64).contains(&entry_count);
+            let mut entries = match is_sent.then(|| self.read_entries(node, range)) {
+                Some(Ok(Answer::History(entries))) => entries,
+                _ => Vec::new(),
+            };
+            let entry_count = match lie {
+                Some(Lie::ConcealedHistory) => 0,
+                Some(Lie::AlteredHistory) => {
+                    (entries.iter_mut()).for_each(|it| it.reference = "forged".parse().unwrap());
+                    account.entry_count + 1
+                }
+                _ => account.entry_count,
+            };
+            AccountTail {
+                currency: account.currency,
+                entry_count,
+                entries,
+            }
+        };
+        let tails: Vec<_> = accounts.into_iter().map(build_tail).collect();
+        // A liar lists each account twice, in the hope of counting as two nodes.
+        let copy_count = 1 + usize::from(lie == Some(Lie::AlteredHistory));
+        Ok(Answer::NewEntries(vec![tails; copy_count].concat()))
+    }
+
+    fn read_history(&self, node: NodeId, range: HistoryRange) -> Result<Answer, Refusal> {
+        self.state.lock().unwrap().history_query_counts[node.index()] += 1;
+        self.read_entries(node, range)
+    }
+
+    fn read_entries(&self, node: NodeId, range: HistoryRange) -> Result<Answer, Refusal> {
+        let state = self.state.lock().unwrap();
         let all_entries = state
             .store
             .entries

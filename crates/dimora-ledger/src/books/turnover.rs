@@ -75,7 +75,7 @@ impl Turnover {
             (EntryKind::Transfer, Direction::Credit) => self.credits.add_transfer(amount),
             (EntryKind::Funding, _) => add_amount(&mut self.fundings, amount),
             (EntryKind::Withdrawal, _) => add_amount(&mut self.withdrawals, amount),
-            (EntryKind::Reservation | EntryKind::Release, _) => {}
+            (EntryKind::Reservation | EntryKind::Release | EntryKind::Notice, _) => {}
         }
     }
 

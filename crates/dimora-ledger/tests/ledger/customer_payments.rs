@@ -265,3 +265,25 @@ fn request_with_a_two_phase_or_chained_return_is_invalid() {
         assert!(result.is_err_and(|error| error.to_string().contains("two-phase or in a chain")));
     }
 }
+
+#[test]
+fn notice_needs_details_and_no_original_and_moves_no_money() {
+    let mut fixture = Fixture::new();
+    set_key(&mut fixture, 1, 1);
+    let without_details = build_return(&fixture, 1, 9, 0);
+    let without_subject = add_details(&fixture.build_transfer(2, 1, 0), 1, 1, 1);
+    let notice = add_details(&build_return(&fixture, 3, 9, 0), 1, 1, 1);
+    let results = fixture.send_transfers(2, &[without_details, without_subject, notice.clone()]);
+    assert_eq!(
+        extract_statuses(&results),
+        [Rejected(ZeroAmount), Rejected(ZeroAmount), Settled]
+    );
+    assert!(fixture.send_transfer(2, &notice).is_duplicate);
+    assert_eq!(fixture.get_balances()[..2], [1000, 1000]);
+    for bank in [1, 2] {
+        let entries = &fixture.store.entries[&(BankId(bank), Currency::EUR)];
+        let kinds: Vec<_> = entries.iter().map(|entry| entry.kind).collect();
+        assert_eq!(kinds, [EntryKind::Notice]);
+        assert_eq!(entries[0].extras.return_of, notice.return_of);
+    }
+}

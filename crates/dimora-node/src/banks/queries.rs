@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use dimora_consensus::Input;
 use dimora_storage::Reader;
 use dimora_types::{
-    Answer, BankId, EntryExtras, Evidence, Height, LedgerAnswer, MAX_PAGE_EVIDENCE_COUNT,
-    NodeMessage, NodeQuery, PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View,
-    measure_encoded_len,
+    AccountEntry, AccountTail, Answer, BankId, EntryExtras, EntryKind, EntryPoll, Evidence, Height,
+    HistoryRange, LedgerAnswer, MAX_PAGE_EVIDENCE_COUNT, MAX_POLL_ENTRY_COUNT, NodeMessage,
+    NodeQuery, PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View, measure_encoded_len,
 };
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -33,9 +33,12 @@ const MAX_DISK_QUERY_COUNT: usize = 512;
 /// The disk queries of one connection that may wait or run.
 const MAX_CONNECTION_QUERY_COUNT: usize = 16;
 
+/// The polls of one connection that may wait. A client has one, whatever its number of feeds.
+const MAX_CONNECTION_POLL_COUNT: usize = 4;
+
 /// A stored block is executed and agreed within milliseconds, unless the node lags or lacks a quorum.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
-const AGREEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const AGREEMENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct QueryService {
     context: Arc<Context>,
@@ -55,6 +58,7 @@ pub struct QuerySession {
     outbox: Outbox,
     buffers: BufferAccount,
     queue_slots: Arc<Semaphore>,
+    poll_slots: Arc<Semaphore>,
     ledger_queries: Arc<LedgerQueries>,
     close_signal: CancellationToken,
 }
@@ -107,16 +111,52 @@ impl QueryService {
             Ok(Ok((items, reader.get_last_height())))
         };
         let (items, height) = self.disk.read(member, read).await?;
+        if !items.is_empty() {
+            self.wait_for_agreement(height).await?;
+        }
+        Ok(items)
+    }
+
+    async fn wait_for_agreement(&self, height: Height) -> Result<(), Refusal> {
         let deadline = Instant::now() + AGREEMENT_TIMEOUT;
-        while !items.is_empty()
-            && let Err(refusal) = self.context.check_agreement(height)
-        {
+        while let Err(refusal) = self.context.check_agreement(height) {
             if Instant::now() >= deadline {
                 return Err(refusal);
             }
             sleep(AGREEMENT_POLL_INTERVAL).await;
         }
-        Ok(items)
+        Ok(())
+    }
+
+    async fn poll_entries(&self, member: &Member, poll: EntryPoll) -> Result<Answer, Refusal> {
+        let current = self.context.entry_watch.wait_for_entries(&poll).await;
+        let current = current.ok_or(Refusal::NotReady)?;
+        let mut remaining_count = MAX_POLL_ENTRY_COUNT as u64;
+        let mut tails = Vec::new();
+        for (currency, entry_count) in current.counts {
+            let known_count = poll.get_known_count(currency);
+            let first_sequence = known_count.max(1);
+            let page_count = (entry_count + 1).saturating_sub(first_sequence);
+            let mut entries = Vec::new();
+            if entry_count > known_count && page_count <= remaining_count {
+                remaining_count -= page_count;
+                let range = HistoryRange {
+                    bank: poll.bank,
+                    currency,
+                    first_sequence,
+                    entry_count: page_count as u32,
+                };
+                // After a refusal the client asks for the entries, and so learns the cause.
+                entries = (self.disk.read_history(member, range, None).await).unwrap_or_default();
+            }
+            tails.push(AccountTail {
+                currency,
+                entry_count,
+                entries,
+            });
+        }
+        self.wait_for_agreement(current.height).await?;
+        Ok(Answer::NewEntries(tails))
     }
 
     async fn attest_evidence(&self, member: &Member, view: View) -> Result<Answer, Refusal> {
@@ -148,6 +188,7 @@ impl QuerySession {
             outbox,
             buffers,
             queue_slots: Arc::new(Semaphore::new(MAX_CONNECTION_QUERY_COUNT)),
+            poll_slots: Arc::new(Semaphore::new(MAX_CONNECTION_POLL_COUNT)),
             close_signal: CancellationToken::new(),
         }
     }
@@ -225,7 +266,7 @@ impl QuerySession {
                 self.spawn_query(id, quota, async move {
                     let mut entries = service.disk.read_history(&member, range, None).await?;
                     if !reads_extras {
-                        (entries.iter_mut()).for_each(|entry| entry.extras = EntryExtras::NONE);
+                        (entries.iter_mut()).for_each(remove_version_4_fields);
                     }
                     service
                         .context
@@ -272,6 +313,18 @@ impl QuerySession {
                     let items = service.disk.read_details(&member, request).await;
                     items.map(Answer::Details)
                 })
+            }
+            NodeQuery::NewEntries(poll) => {
+                authorize(Some(poll.bank))?;
+                if context.directory.read().get_bank(poll.bank).is_none() {
+                    return Err(Refusal::NotAuthorized);
+                }
+                // A waiting poll takes no share of `quota`, which a few hundred feeds would fill.
+                let slot = (self.poll_slots.clone().try_acquire_owned())
+                    .map_err(|_| Refusal::Overloaded)?;
+                let read = async move { service.poll_entries(&member, poll).await };
+                self.spawn_answer(id, self.close_signal.clone(), slot, read);
+                Ok(None)
             }
             NodeQuery::Ledger(query) => {
                 authorize(None)?;
@@ -321,6 +374,18 @@ impl QuerySession {
             (self.queue_slots.clone().try_acquire_owned()).map_err(|_| Refusal::Overloaded)?;
         let cancellation = self.close_signal.child_token();
         let lease = quota.acquire(Some(self.key), 1, &cancellation);
+        self.spawn_answer(id, cancellation, (slot, lease), read);
+        Ok(None)
+    }
+
+    /// `permits` are held until the answer is in the outbox.
+    fn spawn_answer(
+        &self,
+        id: u64,
+        cancellation: CancellationToken,
+        permits: impl Send + 'static,
+        read: impl Future<Output = Result<Answer, Refusal>> + Send + 'static,
+    ) {
         let (outbox, buffers) = (self.outbox.clone(), self.buffers.clone());
         tokio::spawn(async move {
             let result = cancellation.run_until_cancelled(read).await;
@@ -328,9 +393,16 @@ impl QuerySession {
             let message = NodeMessage::Answer { id, result };
             buffers.charge_answer(measure_encoded_len(&message));
             outbox.push(message);
-            drop((slot, lease));
+            drop(permits);
         });
-        Ok(None)
+    }
+}
+
+/// Gives `entry` the form that a client before [`ENTRY_EXTRAS_VERSION`] decodes.
+fn remove_version_4_fields(entry: &mut AccountEntry) {
+    entry.extras = EntryExtras::NONE;
+    if entry.kind == EntryKind::Notice {
+        entry.kind = EntryKind::Release;
     }
 }
 

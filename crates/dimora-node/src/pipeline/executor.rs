@@ -107,6 +107,8 @@ pub fn spawn_executor(
             context.command_inbox.record_block(&executor, &block);
             context.send_to_core(CoreEvent::Executed(executed));
             executor.finish_block()?;
+            let ledger = executor.ledger();
+            (context.entry_watch).record_block(ledger.height(), |bank| ledger.get_accounts(bank));
         }
         Ok(executor.write_checkpoint()?)
     };

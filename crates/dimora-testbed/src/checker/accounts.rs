@@ -87,7 +87,7 @@ fn compute_states(
             state.reserved = state.reserved.saturating_sub(entry.amount);
         }
         state.balance = match entry.kind {
-            EntryKind::Reservation | EntryKind::Release => state.balance,
+            EntryKind::Reservation | EntryKind::Release | EntryKind::Notice => state.balance,
             _ if is_debit => state.balance.saturating_sub_unsigned(entry.amount),
             _ => state.balance.saturating_add_unsigned(entry.amount),
         };

@@ -44,7 +44,7 @@ impl TransferRow {
                 EntryKind::Transfer => "settled",
                 EntryKind::Reservation => "pending",
                 EntryKind::Release => "rejected",
-                EntryKind::Funding | EntryKind::Withdrawal => return None,
+                EntryKind::Funding | EntryKind::Withdrawal | EntryKind::Notice => return None,
             },
             reason: entry.extras.reject_reason.map(|reason| reason.as_str()),
             reference: Some(entry.reference.to_string()),
