@@ -34,6 +34,8 @@ pub struct NodeConfig {
     pub http_address: Option<SocketAddr>,
     pub log_format: LogFormat,
     pub bank_limits: BankLimits,
+    /// Multiplies the service's limits, whose base values suit a machine of 2 cores.
+    pub machine_scale: NonZeroUsize,
     /// The limit on the blocks that are read from disk for all lagging peers together.
     pub catch_up_bytes_per_s: u64,
     /// The threads that serve the banks' connections, each with one shard of the banks.
@@ -82,18 +84,32 @@ impl NodeConfig {
             http_address: None,
             log_format: LogFormat::default(),
             bank_limits: BankLimits::default(),
+            machine_scale: derive_machine_scale(core_count),
             catch_up_bytes_per_s: 64 << 20,
             client_thread_count: derive_client_thread_count(core_count, node_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),
             verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
-            consensus: dimora_consensus::Config::default(),
+            consensus: derive_consensus_config(core_count, node_count),
             storage: stagger_checkpoints(node, node_count),
             archive_directory: None,
             retention: Retention::KeepAll,
             scrub_bytes_per_s: 32 << 20,
         })
     }
+}
+
+/// Stops at 8 cores, for which the limits exceed what a node can execute.
+fn derive_machine_scale(core_count: usize) -> NonZeroUsize {
+    NonZeroUsize::new((core_count / 2).min(4)).unwrap_or(NonZeroUsize::MIN)
+}
+
+/// Fewer lanes carry the same load, so on a large machine each gets a larger budget, and with it higher
+/// limits on acks. The sum over all lanes, and over f hostile ones, stays below that of 13 nodes.
+fn derive_consensus_config(core_count: usize, node_count: usize) -> dimora_consensus::Config {
+    let mut config = dimora_consensus::Config::default();
+    config.lane_budget_bytes *= (core_count / 4).min(13 / node_count).max(1);
+    config
 }
 
 /// Banks can keep these threads busy with requests that are refused, so they get at most a quarter of
@@ -138,6 +154,20 @@ pub enum LogFormat {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn limits_follow_the_cores_and_only_a_small_cluster_has_larger_lanes() {
+        let core_counts = [1, 2, 4, 8, 16, 128];
+        let scales = core_counts.map(|count| derive_machine_scale(count).get());
+        assert_eq!(scales, [1, 1, 2, 4, 4, 4]);
+        for (node_count, expected_mib) in
+            [(4, [12, 12, 12, 24, 36, 36]), (7, [12; 6]), (31, [12; 6])]
+        {
+            let budgets_mib = core_counts
+                .map(|count| derive_consensus_config(count, node_count).lane_budget_bytes >> 20);
+            assert_eq!(budgets_mib, expected_mib);
+        }
+    }
 
     #[test]
     fn thread_counts_follow_the_cores() {

@@ -1,6 +1,6 @@
 //! The service's named limits.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ impl Default for BankLimits {
     fn default() -> Self {
         const {
             Self {
-                writes_per_s: NonZeroU32::new(50_000).unwrap(),
+                writes_per_s: NonZeroU32::new(250_000).unwrap(),
                 reads_per_s: NonZeroU32::new(5_000).unwrap(),
                 queries_per_s: NonZeroU32::new(200).unwrap(),
                 connection_count: NonZeroU32::new(32).unwrap(),
@@ -116,18 +116,22 @@ pub struct ServiceLimits {
 }
 
 impl ServiceLimits {
-    /// `max_pending_bytes` is the budget of the node's lane. `create_limit` receives the name and the
+    /// `max_pending_bytes` is the budget of the node's lane. `machine_scale` multiplies the limits that
+    /// protect the processors and the memory of a small machine. `create_limit` receives the name and the
     /// capacity of each limit.
     pub fn new(
         bank_limits: BankLimits,
         max_pending_bytes: usize,
+        machine_scale: NonZeroUsize,
         queue_delays: QueueDelays,
         create_limit: impl Fn(&'static str, usize) -> Limit,
     ) -> Self {
         let create_rate = |name, rate: NonZeroU32| create_limit(name, rate.get() as usize);
+        let create_scaled =
+            |name, capacity: usize| create_limit(name, capacity * machine_scale.get());
         Self {
-            window: create_limit("bank_window_bytes", WINDOW_BYTES),
-            member_bytes: create_limit("bank_bytes_per_s", MEMBER_BYTES_PER_S),
+            window: create_scaled("bank_window_bytes", WINDOW_BYTES),
+            member_bytes: create_scaled("bank_bytes_per_s", MEMBER_BYTES_PER_S),
             anonymous_bytes: create_limit("anonymous_bytes_per_s", ANONYMOUS_BYTES_PER_S),
             restricted_bytes: create_limit("restricted_bytes_per_s", RESTRICTED_BYTES_PER_S),
             writes: create_rate("bank_writes_per_s", bank_limits.writes_per_s),
@@ -140,7 +144,7 @@ impl ServiceLimits {
                 "uncertified_outcomes",
                 MAX_UNCERTIFIED_OUTCOME_COUNT,
             ),
-            recent_outcomes: create_limit("recent_outcomes", MAX_RECENT_OUTCOME_COUNT),
+            recent_outcomes: create_scaled("recent_outcomes", MAX_RECENT_OUTCOME_COUNT),
             queue_delays,
         }
     }

@@ -23,8 +23,9 @@ const MIN_OPERATION_BYTES: usize = 24;
 /// For this long after an invalid signature, a member's requests are verified one by one.
 const SUSPICION_DURATION: Duration = Duration::from_secs(30);
 
-/// The tokens that such a request takes. It costs three times the CPU, and is likely worthless.
-const SUSPECT_REQUEST_COST: f64 = 20.0;
+/// The tokens that such a request takes, which leaves 2,500 writes/s by default. It costs several times
+/// the CPU, and is likely worthless.
+const SUSPECT_REQUEST_COST: f64 = 100.0;
 
 /// Estimates a member's uncertified bytes as a bucket that drains one window per certification time.
 /// The exact figure is known only after the signature check, which a refusal must not cost.

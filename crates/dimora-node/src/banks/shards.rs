@@ -56,6 +56,7 @@ impl Shards {
         let limits = ServiceLimits::new(
             config.bank_limits,
             config.consensus.lane_budget_bytes,
+            config.machine_scale,
             metrics.queue_delays.clone(),
             |name, capacity| metrics.limits.create(name, capacity),
         );

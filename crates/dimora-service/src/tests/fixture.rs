@@ -69,7 +69,13 @@ impl Fixture {
         let cluster = TestCluster::new(4, BANK_COUNT);
         let create_limit = |_, capacity| Limit::new(capacity);
         let queue_delays = QueueDelays::new(create_limit);
-        let limits = ServiceLimits::new(bank_limits, max_pending_bytes, queue_delays, create_limit);
+        let limits = ServiceLimits::new(
+            bank_limits,
+            max_pending_bytes,
+            std::num::NonZeroUsize::MIN,
+            queue_delays,
+            create_limit,
+        );
         let directory = Directory::clone(cluster.file.directory());
         let data_directory = tempfile::tempdir().unwrap();
         let store = Store::open_directory(

@@ -1,5 +1,6 @@
 //! Does for a simulated process what the `banks` module of `dimora-node` does, with one shard.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -72,6 +73,7 @@ impl Simulation {
         let limits = ServiceLimits::new(
             real_banks.limits,
             self.config.consensus.lane_budget_bytes,
+            NonZeroUsize::MIN,
             queue_delays.clone(),
             create_limit,
         );
