@@ -23,9 +23,10 @@ const MIN_OPERATION_BYTES: usize = 24;
 /// For this long after an invalid signature, a member's requests are verified one by one.
 const SUSPICION_DURATION: Duration = Duration::from_secs(30);
 
-/// The tokens that such a request takes, which leaves 2,500 writes/s by default. It costs several times
-/// the CPU, and is likely worthless.
-const SUSPECT_REQUEST_COST: f64 = 100.0;
+/// The least tokens that such a request takes, and the greatest rate that it may have. It costs several
+/// times the CPU, and is likely worthless.
+const MIN_SUSPECT_COST: usize = 20;
+const MAX_SUSPECT_REQUESTS_PER_S: usize = 2500;
 
 /// Estimates a member's uncertified bytes as a bucket that drains one window per certification time.
 /// The exact figure is known only after the signature check, which a refusal must not cost.
@@ -121,17 +122,17 @@ impl Member {
         certification_time: Duration,
         now: Instant,
     ) -> Result<(), Refusal> {
-        let token_count = if self.is_suspect(now) {
-            SUSPECT_REQUEST_COST
-        } else {
-            1.0
-        };
+        let is_suspect = self.is_suspect(now);
         let rate = if request.transfer_count() > 0 {
             &mut self.writes
         } else {
             &mut self.reads
         };
-        rate.take_tokens(token_count, now)?;
+        let token_count = match is_suspect {
+            true => MIN_SUSPECT_COST.max(rate.get_tokens_per_s() / MAX_SUSPECT_REQUESTS_PER_S),
+            false => 1,
+        };
+        rate.take_tokens(token_count as f64, now)?;
         let byte_count =
             (request.encoded_len()).max(request.operation_count() * MIN_OPERATION_BYTES);
         self.window.take_bytes(byte_count, certification_time, now)

@@ -23,6 +23,10 @@ impl RateLimit {
         }
     }
 
+    pub fn get_tokens_per_s(&self) -> usize {
+        self.limit.capacity()
+    }
+
     pub fn take_tokens(&mut self, token_count: f64, now: Instant) -> Result<(), Refusal> {
         let is_allowed = self.bucket.try_take(token_count, now);
         self.limit.set_usage(self.bucket.used_tokens() as usize);

@@ -66,7 +66,7 @@ async fn connections_of_one_bank_share_its_limits_across_threads() {
         clients[0].submit(forged).await,
         Err(Refusal::InvalidSignature)
     );
-    // A suspect's request takes 100 tokens, which the rate restores in as many seconds.
+    // A suspect's request takes 20 tokens, which the rate restores in as many seconds.
     wait_until("the bank has a token", async || {
         clients[1].submit(cluster.sign_transfer(1, 2)).await.is_ok()
     })
