@@ -44,4 +44,4 @@ pub use error::NodeError;
 pub use hooks::{DiskWrapper, Hooks, ResponseFilter, WallClock};
 pub use monitor::logging::{LogGuard, start_logging};
 pub use node::Node;
-pub use process::{get_open_file_limit, raise_open_file_limit, run};
+pub use process::{get_open_file_limit, raise_open_file_limit, run, run_with_hooks};

@@ -21,6 +21,11 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// not be called from an asynchronous task. The process must exit once it returns, since a signal during
 /// the start leaves the recovery of the data directory running.
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
+    run_with_hooks(config, Hooks::default())
+}
+
+/// [`run`] for a test or a measurement.
+pub fn run_with_hooks(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     let _log_guard = start_logging(config.log_format);
     abort_on_panic();
     raise_open_file_limit();
@@ -38,7 +43,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
                 _ = interrupt.recv() => tracing::info!("received SIGINT"),
             }
         });
-        let start = spawn_blocking(|| Node::start(config, Hooks::default()));
+        let start = spawn_blocking(|| Node::start(config, hooks));
         let node = tokio::select! {
             biased;
             result = start => result.expect("a panic aborts the process")?,

@@ -25,6 +25,7 @@ mod runner;
 mod scenario;
 mod terms;
 mod thread_usage;
+mod trace;
 
 use std::process::ExitCode;
 
@@ -56,6 +57,11 @@ enum Command {
         after_help = "Example:\n  dimora-testbed prepare small.toml --dir cluster --addresses a:7400,b:7400,c:7400,d:7400"
     )]
     Prepare(commands::PrepareArguments),
+    /// Runs one node of a prepared cluster, and records when each batch passes each phase
+    #[command(
+        after_help = "Example:\n  dimora-testbed trace --config cluster/node-0/node.toml --output node-0.trace"
+    )]
+    Trace(trace::TraceArguments),
     #[command(hide = true)]
     Node,
     #[command(hide = true)]
@@ -68,6 +74,7 @@ fn run_command(command: Command) -> Result<bool> {
         Command::Demo => return demo::run_demo(),
         Command::Run(arguments) => return commands::run_file(&arguments),
         Command::Prepare(arguments) => commands::prepare_cluster(&arguments)?,
+        Command::Trace(arguments) => trace::run_traced_node(&arguments)?,
         Command::Node => {
             child::bind_to_parent()?;
             node::run_node()?;

@@ -1,0 +1,82 @@
+# Where the time goes
+
+**The question for separate machines.** What limits 13 nodes of 8 cores at 250,000 and 450,000 transfers/s on the reference
+round trips? One host has 32 of the 104 cores that the nodes need, and none left for the banks.
+
+## Method
+
+The main job at its full size, but for 25 s instead of 30 minutes: 13 virtual machines of 8 cores (AMD EPYC with AVX-512 IFMA) and 32 GiB in four sites,
+round trips of 40 to 80 ms, 2 Gbit/s per node, an MTU of 60,000, data on disk with pruning. Eight more machines, two per site, play 300 Zipf banks each
+through the real client library, with live signing, **one transfer per request** and random ids. The load rises to its rate in 3 s.
+`docs/testbed.md` describes the traces and samples. The tables leave out the first 5 s.
+
+Two things differ from real machines. All traffic passes a tunnel that takes 1.0 to 1.5 of a node's cores. And the hypervisor steals 0 to 4 cores
+from a machine, mostly from one to three machines at a time and from others in the next run.
+
+## The limit
+
+| resource | per transfer and node | the hardware allows, per second |
+|---|---|---|
+| uplink of 2 Gbit/s | 2.2 kbit, measured at 120,000/s: a thirteenth of the requests to 12 peers, their receipts, and votes | **900,000**, with even lanes |
+| 8 cores, less 0.5 for agreement and 2 for the tunnel | 2.9 µs: 5/13 of a SIMD signature check at 2.5, SHA-256 0.6, id probes 0.3, history 0.25, copies and TLS 0.3, the serial changes 0.1, a thirteenth of a client's request at 5. Each is a measured prototype's cost | 1,900,000 |
+| disk, 650 MB/s in synced writes of 1 MiB | 240 bytes | 2,700,000 |
+
+A request cannot be faster than its six messages in a row: batch, ack, proposal, prepare, commit, reply. With the least delay that each link showed in the run,
+and the quorums of each step, that is **147 ms** for the median transfer, and 2 ms more to the bank and back.
+
+## dcfd09f
+
+| offered/s | ordered/s | p50, ms | p99, ms | longest | generator's lateness, p99 | replacements |
+|---|---|---|---|---|---|---|
+| the limit | 900,000 | 149 | | | | |
+| 120,000 | 120,000 | 252–279 | 394–512 | 801 | 1–4 | 0 |
+| **250,000** | 245,000, repeats included | 1,036–1,321 | 5,309–15,792 | 16,700 | 52–219 | 0 |
+| 250,000, data on a loop device | 242,000 | 1,267–4,164 | 11,205–17,494 | 24,611 | 45–1,983 | 1, under `lag` |
+| 450,000, without retries of refusals | 289,000, of which 254,000 reached the banks in time | 2,301–3,306 | 10,056–10,234 | 10,707 | 28–187 | 0 |
+
+Ranges cover the banks' machines, in one run each. **The rate is 3.1 times from its limit, and the typical request at 250,000/s 8 times.**
+
+Milliseconds since the entry node sealed the batch, as p50 / p99 over the transfers. The last column names the node that was last most often.
+
+| 250,000/s | limit, half | half of the nodes | 90% | last | last node |
+|---|---|---|---|---|---|
+| received | 20 | 63 / 207 | 213 / 546 | 1,111 / 5,659 | 5 (88%) |
+| stored | 20 | 96 / 707 | 538 / 1,703 | 5,239 / 16,857 | 5 (87%) |
+| verified, of its verifiers | 20 | 93 / 295 | 259 / 7,411 | 259 / 7,411 | 5 (22%), 0 (19%) |
+| certified | 50 | 265 / 891 | 516 / 1,781 | 4,730 / 13,841 | 5 (94%) |
+| proposed | 74 | 405 / 1,134 | 579 / 1,443 | 954 / 3,371 | 5 (84%) |
+| committed | 133 | 610 / 1,317 | 904 / 2,179 | 7,649 / 16,573 | 5 (85%) |
+| executed | 133 | 751 / 1,474 | 1,417 / 2,683 | 9,446 / 17,389 | 5 (90%) |
+| f+1 replies at the entry node | 149 | 805 / 2,031 | | | |
+| **120,000/s** | | | | | |
+| received | 20 | 38 / 69 | 51 / 102 | 61 / 199 | 1 (29%) |
+| stored | 20 | 45 / 76 | 67 / 153 | 90 / 390 | 1 (33%) |
+| certified | 49 | 95 / 196 | 109 / 214 | 122 / 344 | 1 (24%) |
+| proposed | 73 | 126 / 220 | 140 / 238 | 149 / 400 | 11 (21%) |
+| committed | 132 | 217 / 315 | 231 / 348 | 248 / 541 | 1 (29%) |
+| executed | 132 | 228 / 331 | 260 / 424 | 294 / 730 | 1 (32%) |
+| f+1 replies at the entry node | 147 | 251 / 404 | | | |
+
+What the 12 nodes other than node 5 did at 250,000/s:
+
+| state | of a machine |
+|---|---|
+| computing | 3.2 to 4.3 of 8 cores: `verify` 1.3, `core` 0.65, `banks` 0.6, `execute` 0.6, `commit` 0.1, the rest of storage 0.1 |
+| sending | 0.8 to 1.5 cores in the tunnel and the kernel; 0.4 to 0.7 of 2 Gbit/s |
+| on disk | 60 of 650 MB/s. A group commit is in flight for 47 to 80% of the time, at 5 to 66 ms each, while a lone sync takes 0.4 to 1.6 |
+| stolen | 0.2 to 2.2 cores |
+| waiting | 1.7 to 3.3 cores idle, for the one `core` thread: it runs for up to 79% of the time and waits for a core for 12% more |
+
+**Why the last were last.** Node 5 was a slower machine: 4.3 of its cores were stolen. It executed 9 s late, and still took requests, so its banks waited 15 s.
+In the other runs that was node 10, 1 or 2, each time the one with the most stolen time. Among equal machines the nodes of the primary's site were last, because they had more work:
+they verified 800 batches/s at 120,000/s, and the others 270 to 490.
+
+**What follows.**
+
+- The machines mostly wait, so coordination comes first. `core` decodes every batch and does the peers' socket I/O, and each step of a request waits for one of its rounds on every node of a quorum.
+- Delay becomes load. Once waits pass the resend timer, the index of resends takes 45% of `core`, and the banks' machines receive nearly twice the bytes per transfer. The cluster stays in that state.
+- The tail is a slow machine that keeps its banks. Its work has to move: its banks, and its share of the signature checks.
+- Then each node needs less to do: 13.8 µs per transfer, against a limit of 2.9.
+
+**A wrong guess.** Eight spinning processes lose at most 0.8 cores to the hypervisor, so the stolen time seemed to be the cost of waking idle virtual processors.
+With spinners at idle priority beside the nodes, the worst node lost 1.7 cores instead of 4.3 and the p99 fell to 3.1–11.2 s, but the p50 stayed at 1.1 s. So stolen time makes the tail, and not the collapse.
