@@ -188,6 +188,45 @@ impl Client {
         }
     }
 
+    /// Returns the greatest value that f+1 answers reach. It waits for 2f+1, so that hostile nodes cannot
+    /// choose the result, but only for the resend delay once it has f+1.
+    pub(crate) async fn fetch_reached_value<T: Ord + Send>(
+        &self,
+        query: NodeQuery,
+        extract: fn(Answer) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        let cluster = self.cluster();
+        let (quorum, weak_quorum) = (
+            cluster.committee().quorum(),
+            cluster.committee().weak_quorum(),
+        );
+        let started_at = Instant::now();
+        let mut round = QueryRound::new(self, query, extract);
+        while round.answers.len() < quorum {
+            if round.answers.len() + round.count_open_nodes() < weak_quorum
+                && let Some(refusal) = round.find_final_refusal()
+            {
+                return Err(ClientError::Refused(refusal));
+            }
+            round.start_attempts(usize::MAX);
+            let has_result = round.answers.len() >= weak_quorum;
+            let timeout = if has_result {
+                self.resend_delay()
+            } else {
+                self.timeout()
+            };
+            if !round.receive_result(started_at + timeout).await {
+                match has_result {
+                    true => break,
+                    false => return Err(round.into_error()),
+                }
+            }
+        }
+        let mut values: Vec<_> = round.answers.into_iter().map(|(.., value)| value).collect();
+        values.sort();
+        Ok(values.swap_remove(values.len() - weak_quorum))
+    }
+
     /// Returns true if f+1 nodes know that the entry at `index` is before `time`, and false once 2f+1
     /// do not.
     pub(crate) async fn is_entry_before(

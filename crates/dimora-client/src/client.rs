@@ -105,6 +105,15 @@ impl Client {
         Self::start(context, Arc::new(SecretKey::generate()), None, config)
     }
 
+    /// Returns a client that authenticates with `signer` and submits nothing. The nodes decide what it may read.
+    pub fn new_auditor(
+        context: Arc<ClusterContext>,
+        signer: impl Signer,
+        config: ClientConfig,
+    ) -> Self {
+        Self::start(context, Arc::new(signer), None, config)
+    }
+
     fn start(
         context: Arc<ClusterContext>,
         signer: Arc<dyn Signer>,

@@ -24,24 +24,37 @@ use crate::node_queries::build_answer_failure;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 impl Client {
-    /// Returns the first success of `verify` on a node's answer to [`LedgerQuery::Extract`]. It asks one
-    /// more node after each failure and each resend delay.
+    /// Returns the first success of `verify` on a node's answer to [`LedgerQuery::Extract`].
     pub async fn fetch_extract<T>(
         &self,
         day: Option<Day>,
         min_height: Height,
         verify: impl AsyncFn(Vec<u8>) -> Result<T, NodeFailure>,
     ) -> Result<T, ClientError> {
-        let attempt = async |(node, delay)| {
-            sleep(delay).await;
-            let result = match self.download_extract(node, day, min_height).await {
-                Ok(bytes) => verify(bytes).await,
-                Err(failure) => Err(failure),
-            };
-            (node, result)
-        };
         let ranking = (self.session()).inspect(|dispatcher, now| dispatcher.rank_query_nodes(now));
-        let mut candidates: VecDeque<_> = (ranking.into_iter())
+        let verify = &verify;
+        let fetch =
+            |node| async move { verify(self.download_extract(node, day, min_height).await?).await };
+        Ok(self.fetch_from_any_node(ranking, fetch).await?.1)
+    }
+
+    /// Returns the first success of `fetch`, with its node. It asks one more of `nodes` after each failure
+    /// and each resend delay.
+    pub(crate) async fn fetch_from_any_node<T, F: Future<Output = Result<T, NodeFailure>>>(
+        &self,
+        nodes: Vec<NodeId>,
+        fetch: impl Fn(NodeId) -> F,
+    ) -> Result<(NodeId, T), ClientError> {
+        let attempt = |(node, delay): (NodeId, Duration)| {
+            let result = fetch(node);
+            async move {
+                if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+                (node, result.await)
+            }
+        };
+        let mut candidates: VecDeque<_> = (nodes.into_iter())
             .map(|node| (node, Duration::ZERO))
             .collect();
         let (mut attempts, mut failures) = (FuturesUnordered::new(), NodeFailures::default());
@@ -51,7 +64,7 @@ impl Client {
             attempts.extend(candidates.pop_front().map(&attempt));
             let widen_at = deadline.min(Instant::now() + self.resend_delay());
             match timeout_at(widen_at, attempts.next()).await {
-                Ok(Some((_, Ok(extract)))) => return Ok(extract),
+                Ok(Some((node, Ok(value)))) => return Ok((node, value)),
                 Ok(Some((node, Err(failure)))) => {
                     if matches!(&failure, NodeFailure::Refused(it) if it.is_transient()) {
                         candidates.push_back((node, RETRY_DELAY));

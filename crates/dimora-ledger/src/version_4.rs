@@ -1,9 +1,9 @@
 //! The state that rule version 4 adds. It is empty under earlier rules, and no part of their hash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{BankId, Hasher, RetentionRule, RuleVersion, Timestamp};
+use dimora_types::{BankId, Hasher, PublicKey, RetentionRule, RuleVersion, Timestamp};
 
 use crate::calendar::Calendar;
 use crate::details_keys::DetailsKeys;
@@ -27,6 +27,7 @@ pub(crate) struct Version4State {
     pub calendar: Hashed<Calendar>,
     pub command_blocks: Hashed<CommandBlocks>,
     pub debit_suspensions: Hashed<DebitSuspensions>,
+    pub auditors: Hashed<BTreeSet<PublicKey>>,
 }
 
 impl Version4State {
@@ -40,6 +41,7 @@ impl Version4State {
                     .compute_digest("dimora/unguarded-banks/1"),
             )
             .add(&self.retention_rule)
+            .add(&self.auditors.compute_digest("dimora/auditors/1"))
             .add(&self.permanent.compute_digest())
             .add(&self.details_keys.compute_digest());
     }
@@ -80,6 +82,11 @@ impl Ledger {
     /// The markers of undated transfers, their guards, and the pins. Its generations never expire.
     pub fn permanent_log(&self) -> &IdLog {
         self.version_4.permanent.log()
+    }
+
+    /// The keys that may read the outcome stream, besides the operators'.
+    pub fn auditors(&self) -> &BTreeSet<PublicKey> {
+        &self.version_4.auditors
     }
 
     pub fn get_retention_rule(&self) -> RetentionRule {

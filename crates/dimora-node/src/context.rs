@@ -1,6 +1,6 @@
 //! The state that all of a node's threads share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -27,6 +27,8 @@ pub struct Context {
     pub metrics: Metrics,
     /// The members and their keys after the last executed block.
     pub directory: RwLock<Arc<Directory>>,
+    /// The auditors' keys after the last executed block.
+    pub auditors: RwLock<BTreeSet<PublicKey>>,
     /// True if `node.toml` asks to delete old blocks.
     pub is_pruning: bool,
     /// What the retention rule after the last executed block lets this node delete.
@@ -54,9 +56,19 @@ impl Context {
     /// Refuses a block that no commit certificate covers yet. The node may have executed it on the word
     /// of a key whose revocation it has missed, so it must tell a bank nothing from it (T1).
     pub fn check_agreement(&self, height: Height) -> Result<(), Refusal> {
-        let replied_height = self.replied_height.load(Ordering::Relaxed);
-        let is_agreed = height <= replied_height.max(self.get_status().get_final_height());
+        let is_agreed = height <= self.get_agreed_height();
         is_agreed.then_some(()).ok_or(Refusal::NotReady)
+    }
+
+    /// Returns the last block that [`Self::check_agreement`] accepts.
+    pub fn get_agreed_height(&self) -> Height {
+        let replied_height = self.replied_height.load(Ordering::Relaxed);
+        replied_height.max(self.get_status().get_final_height())
+    }
+
+    /// Returns true for the current key of a member or an auditor.
+    pub fn is_registered(&self, key: &PublicKey) -> bool {
+        self.directory.read().identify(key).is_some() || self.auditors.read().contains(key)
     }
 
     pub fn send_to_core(&self, event: CoreEvent) {

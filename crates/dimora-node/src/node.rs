@@ -129,6 +129,7 @@ impl Node {
             node,
             metrics: Metrics::new(),
             directory: directory.into(),
+            auditors: store.executor.ledger().auditors().clone().into(),
             is_pruning: matches!(config.retention, Retention::Prune { .. }),
             pruning_permission: retention_rule.get_permission(node).into(),
             current_nodes: watch::Sender::new(current_nodes),

@@ -15,6 +15,7 @@ use crate::executor::Executor;
 use crate::headers::HeaderStore;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
+use crate::outcomes::OutcomeLog;
 use crate::reader::{Reader, StoreSettings};
 use crate::staging::open_committed;
 use crate::state::{StoredHistory, StoredState};
@@ -91,6 +92,7 @@ impl LedgerCopy {
                 log,
                 state: replay.executor.shared_state().clone(),
                 headers: Arc::new(headers),
+                outcomes: OutcomeLog::open(replay.directory.clone())?,
                 last_backup_time: Arc::default(),
                 settings: Arc::new(StoreSettings {
                     cluster: cluster.clone(),

@@ -19,6 +19,7 @@ use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
 use crate::log::LogReader;
+use crate::outcomes::{BlockRecord, OutcomeLog};
 use crate::state::{FlushedLogs, SharedState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
 
@@ -33,6 +34,8 @@ pub struct Executor {
     source: StateSource,
     /// Receives the header of each executed block, if the state is known to be genuine.
     pub(crate) headers: Option<Arc<HeaderStore>>,
+    /// Receives the record of each executed block, under the same condition.
+    pub(crate) outcomes: Option<Arc<OutcomeLog>>,
     /// If false, damage that neither the checkpoint nor the log can replace is an error.
     pub(crate) waits_for_pages: bool,
     checkpoint_height: Height,
@@ -52,6 +55,7 @@ impl Executor {
             state,
             log,
             headers: None,
+            outcomes: None,
             waits_for_pages: false,
             transfers_since_checkpoint: 0,
             running_checkpoint: None,
@@ -240,6 +244,10 @@ impl Executor {
         if let Some(headers) = &self.headers {
             headers.insert(executed.header);
         }
+        if let Some(outcomes) = &self.outcomes {
+            let events = std::mem::take(&mut self.state.events);
+            outcomes.insert_record(BlockRecord::new(block, &executed, events));
+        }
         Ok(executed)
     }
 
@@ -269,10 +277,14 @@ impl Executor {
         self.wait_for_checkpoint()?;
         let job = self.state.start_checkpoint();
         let (headers, log) = (self.headers.clone(), self.log.clone());
+        let outcomes = self.outcomes.clone();
         self.running_checkpoint = Some(self.checkpoint_worker.submit(move || {
-            // The headers come first, because no block up to the checkpoint is executed again.
+            // The headers and the outcomes come first, because no block up to the checkpoint is executed again.
             if let Some(headers) = headers {
                 headers.save(Some(&log))?;
+            }
+            if let Some(outcomes) = outcomes {
+                outcomes.save_records()?;
             }
             job.write_files()
         }));

@@ -54,6 +54,7 @@ pub(crate) const SEGMENT_NAMES: NamePattern = NamePattern::new("segment", "log")
 /// The record offsets of a sealed segment. They only save a scan, so the file may be absent.
 pub(crate) const TABLE_NAMES: NamePattern = NamePattern::new("segment", "table");
 pub(crate) const HEADER_NAMES: NamePattern = NamePattern::new("headers", "dat");
+pub(crate) const OUTCOME_NAMES: NamePattern = NamePattern::new("outcomes", "dat");
 pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern::new("evidence", "dat");
 pub(crate) const HISTORY_RUN_NAMES: NamePattern = NamePattern::new("history", "run");
 /// The unsorted entries of one shard, while an id index is built. The number is that of the shard.
@@ -118,6 +119,7 @@ pub(crate) enum FileKind {
     HistoryRun,
     Evidence,
     Headers,
+    Outcomes,
     ArchiveList,
     UnconfirmedHeights,
     Marker,
@@ -145,7 +147,7 @@ const FIXED_NAMES: [(&str, FileKind); 16] = [
     (RESTORED_NAME, FileKind::Scratch),
 ];
 
-const NUMBERED_NAMES: [(NamePattern, FileKind); 10] = [
+const NUMBERED_NAMES: [(NamePattern, FileKind); 11] = [
     (SEGMENT_NAMES, FileKind::Segment),
     (TABLE_NAMES, FileKind::Table),
     (get_page_file_names(Window), FileKind::Pages(Window)),
@@ -155,6 +157,7 @@ const NUMBERED_NAMES: [(NamePattern, FileKind); 10] = [
     (HISTORY_RUN_NAMES, FileKind::HistoryRun),
     (EVIDENCE_NAMES, FileKind::Evidence),
     (HEADER_NAMES, FileKind::Headers),
+    (OUTCOME_NAMES, FileKind::Outcomes),
     (SPILL_NAMES, FileKind::Scratch),
 ];
 
@@ -182,10 +185,10 @@ pub(crate) fn get_format_version(name: &str) -> u32 {
 
 /// A derived file of another version counts as damaged, so it is rebuilt and never migrated.
 pub(crate) fn is_derived(name: &str) -> bool {
-    use FileKind::{Evidence, Headers, HistoryRun, IdRun, Table};
+    use FileKind::{Evidence, Headers, HistoryRun, IdRun, Outcomes, Table};
     matches!(
         FileKind::parse_name(name),
-        Some(IdRun(_) | HistoryRun | Table | Evidence | Headers)
+        Some(IdRun(_) | HistoryRun | Table | Evidence | Headers | Outcomes)
     )
 }
 

@@ -23,6 +23,7 @@ mod layout;
 mod log;
 mod maintenance;
 mod options;
+mod outcomes;
 mod owner;
 mod owner_key;
 mod reader;
@@ -53,6 +54,7 @@ pub use maintenance::{
     Retention, ScrubStep,
 };
 pub use options::StoreOptions;
+pub use outcomes::BlockRecord;
 pub use owner::Owner;
 pub use reader::{HistoryPage, Reader};
 pub use store::Store;

@@ -16,6 +16,7 @@ use crate::journal::check_journal_is_readable;
 use crate::layout::REBUILD_PREFIX;
 use crate::log::{ArchiveList, LogReader};
 use crate::options::StoreOptions;
+use crate::outcomes::OutcomeLog;
 use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
 use crate::staging::{Staging, open_committed};
@@ -57,9 +58,11 @@ impl Store {
         }
         directory.with_prefix(REBUILD_PREFIX).remove_all_files()?;
         let headers = Arc::new(HeaderStore::open(directory.clone())?);
+        let outcomes = OutcomeLog::open(directory.clone())?;
         let source = StateSource::open(directory, cluster, &options)?;
         let mut executor = Executor::open(log.clone(), source)?;
         executor.headers = Some(headers.clone());
+        executor.outcomes = Some(outcomes.clone());
         executor.waits_for_pages = true;
         let (files, recovered) = recover(&log, &mut executor)?;
         let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
@@ -74,6 +77,7 @@ impl Store {
             log: log.clone(),
             state: executor.shared_state().clone(),
             headers,
+            outcomes,
             last_backup_time: Arc::default(),
             settings: Arc::new(StoreSettings {
                 cluster: cluster.clone(),

@@ -19,7 +19,7 @@ use crate::evidence::{Attestation, Evidence};
 use crate::founding::{Founding, FoundingState};
 use crate::hash::Digest;
 use crate::ids::{BankId, Height, Timestamp, View};
-use crate::ledger_query::{LedgerAnswer, LedgerQuery};
+use crate::ledger_query::{LedgerAnswer, LedgerQuery, StreamQuery};
 use crate::outcome::MAX_CURRENCY_COUNT;
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
@@ -106,6 +106,8 @@ pub enum NodeQuery {
     Details(DetailsRequest),
     /// Open like [`Self::History`].
     NewEntries(EntryPoll),
+    /// Open only to the current key of an operator or an auditor.
+    Stream(StreamQuery),
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A

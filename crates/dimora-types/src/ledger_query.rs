@@ -1,4 +1,4 @@
-//! The unordered reads that only an operator may make. The operator verifies each answer.
+//! The unordered reads that only an operator or an auditor may make. The reader verifies each answer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,6 +9,7 @@ use crate::cut_off::Day;
 use crate::encoding::decode_list;
 use crate::hash::Digest;
 use crate::ids::{BankId, Height};
+use crate::outcome_stream::{BlockSummary, MAX_SUMMARY_COUNT};
 use crate::transfer::TransferId;
 
 /// The length of every page of an extract but the last, which is shorter.
@@ -39,6 +40,26 @@ pub enum LedgerQuery {
     Debits(HistoryRange),
 }
 
+/// The reads of the outcome stream, which an auditor may make too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StreamQuery {
+    /// The last block that the node serves.
+    Height,
+    Summaries(BlockRange),
+    /// The concatenated content of a range that [`crate::count_range_blocks`] allows.
+    Content {
+        range: BlockRange,
+        page_index: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockRange {
+    pub first_height: Height,
+    /// From 1 to [`MAX_SUMMARY_COUNT`].
+    pub block_count: u32,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LedgerAnswer {
     ExtractPage(#[borsh(deserialize_with = "decode_list::<EXTRACT_PAGE_BYTES, _>")] Vec<u8>),
@@ -48,4 +69,7 @@ pub enum LedgerAnswer {
         Vec<BankId>,
     ),
     Debits(#[borsh(deserialize_with = "decode_list::<MAX_PAGE_ENTRY_COUNT, _>")] Vec<AccountEntry>),
+    Height(Height),
+    Summaries(#[borsh(deserialize_with = "decode_list::<MAX_SUMMARY_COUNT, _>")] Vec<BlockSummary>),
+    ContentPage(Vec<u8>),
 }

@@ -1,6 +1,6 @@
 //! Closes the business day, and stores its positions for good.
 
-use dimora_types::{Timestamp, encode};
+use dimora_types::{LedgerEvent, Timestamp, encode};
 
 use super::Execution;
 use crate::close_records::split_close;
@@ -42,6 +42,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             let location = state.permanent.append_close_record(&key, &record);
             self.store.put_permanent_record(key, record, location);
         }
+        (self.store).append_event(0, LedgerEvent::DayClose(state.calendar.open_day));
         state.calendar.get_mut().close_day(ledger.height, &bytes);
         ledger.books.reset_turnover();
     }

@@ -14,6 +14,7 @@ pub mod quota;
 mod receipts;
 mod session;
 mod shards;
+mod stream_queries;
 mod turn;
 
 use std::collections::HashMap;
@@ -127,9 +128,9 @@ impl BankService {
         owner: Option<Submitter>,
         member: Arc<Member>,
     ) {
-        let holder = owner.map(|_| incoming.key);
+        let holder = Some(incoming.key).filter(|key| self.context.is_registered(key));
         let close_signal = CancellationToken::new();
-        let slot = (member.connections).insert_from(owner.is_none().then_some(address));
+        let slot = (member.connections).insert_from(holder.is_none().then_some(address));
         let _lease = self.connections.acquire(holder, 1, &close_signal);
         let buffers = BufferAccount::new(self.buffers.clone(), holder, close_signal.clone());
         let session =
@@ -148,7 +149,7 @@ impl BankService {
 
     /// Returns the member that owns `key` in the ledger's current state.
     fn get_member(&self, key: &PublicKey) -> Arc<Member> {
-        if self.context.directory.read().identify(key).is_none() {
+        if !self.context.is_registered(key) {
             return self.anonymous_member.clone();
         }
         let create = || {

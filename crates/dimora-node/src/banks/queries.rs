@@ -20,6 +20,7 @@ use super::ledger_queries::LedgerQueries;
 use super::member::Member;
 use super::outbox::Outbox;
 use super::quota::Quota;
+use super::stream_queries::StreamQueries;
 use crate::context::Context;
 use crate::pipeline::Inspector;
 use crate::takeover::find_takeover;
@@ -60,6 +61,7 @@ pub struct QuerySession {
     queue_slots: Arc<Semaphore>,
     poll_slots: Arc<Semaphore>,
     ledger_queries: Arc<LedgerQueries>,
+    stream_queries: Arc<StreamQueries>,
     close_signal: CancellationToken,
 }
 
@@ -182,6 +184,7 @@ impl QuerySession {
         let ledger_queries = LedgerQueries::new(service.inspector.clone(), service.disk.clone());
         Self {
             ledger_queries: Arc::new(ledger_queries),
+            stream_queries: Arc::new(StreamQueries::new(service.disk.clone())),
             service,
             key,
             version,
@@ -207,15 +210,16 @@ impl QuerySession {
         let authorize = |bank: Option<BankId>| {
             (context.check_directory_is_current(client_sequence)).map_err(|_| Refusal::NotReady)?;
             match context.directory.read().identify(&self.key) {
+                None if context.is_registered(&self.key) => Err(Refusal::NotAuthorized),
                 None => Err(Refusal::UnknownKey),
                 Some(Submitter::Operator(_)) => Ok(()),
                 Some(Submitter::Bank(owner)) if Some(owner) == bank => Ok(()),
                 Some(_) => Err(Refusal::NotAuthorized),
             }
         };
-        let quota = match owner {
-            Some(_) => &self.service.member_queries,
-            None => &self.service.anonymous_queries,
+        let quota = match context.is_registered(&self.key) {
+            true => &self.service.member_queries,
+            false => &self.service.anonymous_queries,
         };
         match query {
             NodeQuery::Status => Ok(Some(Answer::Status(context.build_operator_status().into()))),
@@ -337,6 +341,19 @@ impl QuerySession {
                         service.context.check_agreement(height)?;
                     }
                     Ok(Answer::Ledger(answer))
+                })
+            }
+            NodeQuery::Stream(query) => {
+                // A revocation is adopted before its block counts as agreed, so the height is read first.
+                let final_height = context.get_agreed_height();
+                match authorize(None) {
+                    Err(Refusal::NotAuthorized) if context.auditors.read().contains(&self.key) => {}
+                    result => result?,
+                }
+                let queries = self.stream_queries.clone();
+                self.spawn_query(id, quota, async move {
+                    let answer = queries.answer_query(&member, query, final_height).await;
+                    answer.map(Answer::Ledger)
                 })
             }
             NodeQuery::Reply { height } => self.spawn_query(id, quota, async move {

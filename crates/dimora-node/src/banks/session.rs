@@ -100,7 +100,7 @@ pub async fn run(
     buffers: BufferAccount,
 ) -> Result<Infallible, SessionError> {
     let key = incoming.key;
-    let is_registered = service.context.directory.read().identify(&key).is_some();
+    let is_registered = service.context.is_registered(&key);
     let max_frame_bytes = if is_registered {
         MAX_CLIENT_MESSAGE_BYTES
     } else {
@@ -227,8 +227,7 @@ impl Session<'_> {
     /// Gives the connection its member's rate and frame limit, and returns true, if its key has been
     /// registered since the last call. Its other limits can only close it, and the next one has the member's.
     fn apply_registration(&mut self, reader: &mut ChargedReader) -> bool {
-        let directory = &self.service.context.directory;
-        if self.own_allowance.is_none() || directory.read().identify(&self.key).is_none() {
+        if self.own_allowance.is_none() || !self.service.context.is_registered(&self.key) {
             return false;
         }
         (self.member, self.own_allowance) = (self.service.get_member(&self.key), None);

@@ -102,6 +102,9 @@ pub fn spawn_executor(
                 executor.write_checkpoint()?;
                 return Err(error);
             }
+            if *context.auditors.read() != *executor.ledger().auditors() {
+                *context.auditors.write() = executor.ledger().auditors().clone();
+            }
             let rule = executor.ledger().get_retention_rule();
             *context.pruning_permission.write() = rule.get_permission(context.node);
             context.command_inbox.record_block(&executor, &block);

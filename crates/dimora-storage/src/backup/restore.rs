@@ -27,6 +27,7 @@ use crate::layout::{
 };
 use crate::log::{LogAppender, LogReader};
 use crate::options::StoreOptions;
+use crate::outcomes::OutcomeLog;
 use crate::staging::{RetiredFiles, Staging, finish_commit, is_uncommitted, open_committed};
 use crate::state::{StateSource, StoredHistory, StoredState, import_history};
 use crate::verify::{BlockGroups, VerifyError, find_certificate, install_checkpoint, open_log};
@@ -277,6 +278,8 @@ fn copy_blocks(
     let mut groups = BlockGroups::new(log, cluster, last_height, options.checks_every_block)?;
     let mut appender = LogAppender::create(target, groups.parent().cloned())?;
     let headers = HeaderStore::open(target.clone())?;
+    let outcomes = OutcomeLog::open(target.clone())?;
+    executor.outcomes = Some(outcomes.clone());
     let mut execution = CheckedExecution::new(executor, cluster.committee(), &headers);
     while let Some(blocks) = groups.read_group()? {
         check_cancellation(&options.is_cancelled)?;
@@ -304,5 +307,6 @@ fn copy_blocks(
     }
     appender.publish(target, Sequences::default())?;
     headers.bound_unconfirmed(execution.last_unconfirmed_height.unwrap_or(0))?;
+    outcomes.save_records()?;
     Ok(headers.save(None)?)
 }

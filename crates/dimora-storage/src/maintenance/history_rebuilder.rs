@@ -1,4 +1,4 @@
-//! Rebuilds the account history, the evidence, the headers and damaged pages of the id log by a second
+//! Rebuilds the account history, the evidence, the headers, the outcomes and damaged pages of the id log by a second
 //! execution of the log from block 1.
 //!
 //! The running history keeps serving what it has, and is replaced once the second execution has
@@ -38,7 +38,8 @@ impl HistoryRebuilder {
         let is_incomplete = reader.is_history_incomplete()
             || reader.state.history.evidence().is_incomplete()
             || self.has_damaged_pages()
-            || reader.headers.has_lost_headers.load(Ordering::Relaxed);
+            || reader.headers.has_lost_headers.load(Ordering::Relaxed)
+            || reader.outcomes.has_lost_records.load(Ordering::Relaxed);
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.rebuild.take() {
             Some(rebuild) => rebuild,

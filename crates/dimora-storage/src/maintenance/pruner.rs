@@ -75,6 +75,7 @@ impl Pruner {
         state.damage.clear_blocks(&(0..heights.end));
         state.retention.set_pruned_below(log.get_first_height());
         headers.prune_files(heights.end)?;
+        self.reader.outcomes.prune_files(heights.end)?;
         remove_segment(&log.directory, heights.start)?;
         Ok(true)
     }

@@ -153,6 +153,7 @@ impl Scrubber {
             }
             self.adopter.forget_rejections();
             self.reader.headers.scrub_files()?;
+            self.reader.outcomes.scrub_files()?;
             self.scrubbed_from = Height::MAX;
             return Ok(ScrubStep::PassComplete);
         };

@@ -24,7 +24,7 @@ pub(super) struct SecondExecution {
 impl SecondExecution {
     pub fn start(reader: &Reader) -> Result<Self> {
         tracing::info!(
-            "the account history, the headers or the id log are incomplete; rebuilding them from block 1"
+            "the account history, the headers, the outcomes or the id log are incomplete; rebuilding them from block 1"
         );
         let directory = reader.log.directory.with_prefix(REBUILD_PREFIX);
         directory.remove_all_files()?;
@@ -58,7 +58,7 @@ impl SecondExecution {
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
-        self.executor.headers = None;
+        (self.executor.headers, self.executor.outcomes) = (None, None);
         (self.executor.shared_state().retention).set_pruned_below(first_height);
         let parent = self.executor.last_proposal().map(Arc::as_ref);
         let (block, _) = fetch_block(self.height() + 1, parent, committee, source)?;
@@ -73,7 +73,10 @@ impl SecondExecution {
             let tip = executor.last_proposal().map_or(Tip::GENESIS, |it| it.tip());
             match reader.log.find_block(tip.height + 1) {
                 Ok(block) if block.record.proposal.parent != tip => return Ok(Some(false)),
-                Ok(_) => executor.headers = Some(reader.headers.clone()),
+                Ok(_) => {
+                    executor.headers = Some(reader.headers.clone());
+                    executor.outcomes = Some(reader.outcomes.clone());
+                }
                 Err(error) if error.is_damage() => {
                     reader.log.report_read_error(tip.height + 1, &error);
                     return Ok(None);
@@ -112,6 +115,8 @@ impl SecondExecution {
             .headers
             .has_lost_headers
             .store(false, Ordering::Relaxed);
+        reader.outcomes.save_records()?;
+        (reader.outcomes.has_lost_records).store(false, Ordering::Relaxed);
         reader.state.write_history_checkpoint()?;
         Ok(true)
     }

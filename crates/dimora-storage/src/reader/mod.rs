@@ -5,6 +5,7 @@ mod health;
 mod history;
 mod pruning;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -20,6 +21,7 @@ use crate::headers::HeaderStore;
 use crate::ids::{PageFile, PageFileId};
 use crate::log::LogReader;
 use crate::options::StoreOptions;
+use crate::outcomes::{BlockRecord, OutcomeLog};
 use crate::state::SharedState;
 
 #[derive(Clone)]
@@ -27,6 +29,7 @@ pub struct Reader {
     pub(crate) log: Arc<LogReader>,
     pub(crate) state: Arc<SharedState>,
     pub(crate) headers: Arc<HeaderStore>,
+    pub(crate) outcomes: Arc<OutcomeLog>,
     pub(crate) settings: Arc<StoreSettings>,
     pub(crate) last_backup_time: Arc<Mutex<Option<Timestamp>>>,
 }
@@ -75,6 +78,18 @@ impl Reader {
         let commands = block.iter().flat_map(Block::list_commands);
         let copies = commands.filter(|command| command.compute_digest() == *digest);
         Ok(copies.max_by_key(|command| command.signatures.len()))
+    }
+
+    /// Returns `None` if a record is missing. If its block is in the log and was executed, the node then
+    /// derives it again.
+    pub fn read_outcomes(&self, heights: Range<Height>) -> Result<Option<Vec<Arc<BlockRecord>>>> {
+        let recorded_heights = self.get_first_height()..=self.state.checkpoint.get_height();
+        let records = self.outcomes.read_records(heights.clone())?;
+        let next_height = heights.start + records.len() as Height;
+        if next_height < heights.end && recorded_heights.contains(&next_height) {
+            (self.outcomes.has_lost_records).store(true, Ordering::Relaxed);
+        }
+        Ok((next_height == heights.end).then_some(records))
     }
 
     /// Like [`Self::read_block`], without reading the block's batches.

@@ -27,7 +27,8 @@ use dimora_ledger::{
     ExecuteError, Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource,
 };
 use dimora_types::{
-    Block, Evidence, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord, View,
+    Block, Evidence, LedgerEvent, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord,
+    View,
 };
 pub(crate) use entry_resolver::EntryResolver;
 pub(crate) use evidence::read_evidence_file;
@@ -58,6 +59,8 @@ pub(crate) struct State {
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub shared: Arc<SharedState>,
     pub ids: PerLog<IdIndex>,
+    /// Those of the last executed block.
+    pub events: Vec<(u32, LedgerEvent)>,
     context: IndexContext,
     history_queue: HistoryQueue,
     /// The entries that have been queued since `history_job` started.
@@ -72,6 +75,7 @@ struct StateAccess<'a> {
     ids: &'a mut PerLog<IdIndex>,
     shared: &'a SharedState,
     entries: Vec<QueuedEntry>,
+    events: &'a mut Vec<(u32, LedgerEvent)>,
 }
 
 impl State {
@@ -106,6 +110,7 @@ impl State {
             last_proposal: checkpoint.last_proposal,
             history_queue: shared.history.lock_entries().queue.clone(),
             new_entry_count: 0,
+            events: Vec::new(),
             history_job: None,
             history_worker: Worker::start("storage-history", options.uses_threads)?,
             shared: shared.clone(),
@@ -116,7 +121,9 @@ impl State {
     /// After an error the state must be discarded.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
         self.ids.window.prepare_block(block)?;
+        self.events.clear();
         let mut access = StateAccess {
+            events: &mut self.events,
             ids: &mut self.ids,
             shared: &self.shared,
             entries: Vec::with_capacity(2 * block.transfer_count()),
@@ -228,6 +235,10 @@ impl LedgerStore for StateAccess<'_> {
     #[inline]
     fn append_posting(&mut self, posting: &Posting<'_>) {
         history_queue::append_entries(posting, &mut self.entries);
+    }
+
+    fn append_event(&mut self, request_index: u32, event: LedgerEvent) {
+        self.events.push((request_index, event));
     }
 
     fn put_evidence(&mut self, view: View, evidence: &Evidence) {

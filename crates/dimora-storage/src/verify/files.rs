@@ -15,9 +15,10 @@ use crate::ids::PageFile;
 use crate::index::Run;
 use crate::layout::{
     CHECKPOINT_NAME, COPY_SUFFIX, EVIDENCE_NAMES, HEADER_NAMES, HISTORY_NAME, IDENTITY_NAME,
-    JOURNAL_NAME, UNCONFIRMED_NAME,
+    JOURNAL_NAME, OUTCOME_NAMES, UNCONFIRMED_NAME,
 };
 use crate::log::LogReader;
+use crate::outcomes::BlockRecord;
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
 use crate::state::{StoredHistory, StoredState};
 
@@ -89,6 +90,12 @@ pub(super) fn check_derived_files(
             directory.read_value::<Evidence>(&name)?;
         } else if HEADER_NAMES.parse_name(&name).is_some() {
             read_headers(directory, &name)?;
+        } else if OUTCOME_NAMES.parse_name(&name).is_some() {
+            match directory.read_value::<Vec<BlockRecord>>(&name) {
+                // A running node may have replaced the file.
+                Err(error) if error.is_missing_file() => {}
+                result => drop(result?),
+            }
         }
     }
     if let Some(state) = state {

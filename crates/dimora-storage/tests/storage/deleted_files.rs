@@ -22,7 +22,13 @@ fn open_pruned_store(script: &Script, disk: &SimulatedDisk) -> Store {
 fn list_open_files(disk: &dyn Disk) -> Vec<String> {
     let active_segment = list_files(disk, ".log").pop().unwrap();
     let mut names = list_files(disk, "");
-    let closed_prefixes = ["segment-", "evidence-", "headers-", "journal.spare"];
+    let closed_prefixes = [
+        "segment-",
+        "evidence-",
+        "headers-",
+        "outcomes-",
+        "journal.spare",
+    ];
     names.retain(|name| {
         *name == active_segment || !closed_prefixes.iter().any(|it| name.starts_with(it))
     });

@@ -23,6 +23,7 @@ mod known_issues;
 mod large_window;
 mod maintenance;
 mod mutation;
+mod outcomes;
 mod owner_key;
 mod page_repair;
 mod permanent_log;

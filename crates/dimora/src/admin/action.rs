@@ -88,6 +88,12 @@ pub enum ActionOptions {
         #[arg(long)]
         threshold: u8,
     },
+    /// Let a key read `ledger watch`, and nothing else
+    #[command(after_help = format_example!("register-auditor --public-key auditor.key.pub"))]
+    RegisterAuditor(AuditorOptions),
+    /// End an auditor's access
+    #[command(after_help = format_example!("revoke-auditor --public-key auditor.key.pub"))]
+    RevokeAuditor(AuditorOptions),
     /// Replace a node's key; the old key opens no more connections
     #[command(after_help = format_example!("set-node-key --node 3 --public-key new.key.pub"))]
     SetNodeKey {
@@ -142,6 +148,13 @@ pub struct BankOptions {
     /// The bank's name, BIC or member id
     #[arg(long)]
     pub bank: String,
+}
+
+#[derive(Args)]
+pub struct AuditorOptions {
+    /// The auditor's public key or .pub file
+    #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+    public_key: PublicKey,
 }
 
 #[derive(Args)]
@@ -283,6 +296,13 @@ impl ActionOptions {
                 node: NodeId(node),
                 address,
             },
+            Self::RegisterAuditor(AuditorOptions { public_key }) => {
+                directory.check_new_key(&public_key)?;
+                AdminAction::RegisterAuditor { public_key }
+            }
+            Self::RevokeAuditor(AuditorOptions { public_key }) => {
+                AdminAction::RevokeAuditor { public_key }
+            }
             Self::SetMarkerLimit { limit } => AdminAction::SetMarkerLimit { limit },
         })
     }

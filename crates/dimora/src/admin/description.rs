@@ -25,6 +25,8 @@ pub fn get_action_name(action: &AdminAction) -> &'static str {
         AdminAction::SetRetention(_) => "set-retention",
         AdminAction::SetCutOff(_) => "set-cut-off",
         AdminAction::Batch(_) => "batch",
+        AdminAction::RegisterAuditor { .. } => "register-auditor",
+        AdminAction::RevokeAuditor { .. } => "revoke-auditor",
     }
 }
 
@@ -137,6 +139,12 @@ fn format_action(action: &AdminAction, format_bank: impl Fn(&BankId) -> String) 
             "revoke the old key of node {node} after block {} and view {}",
             revocation.last_height, revocation.last_view
         ),
+        AdminAction::RegisterAuditor { public_key } => {
+            format!("let the auditor with key {public_key} read every outcome")
+        }
+        AdminAction::RevokeAuditor { public_key } => {
+            format!("revoke the auditor with key {public_key}")
+        }
         AdminAction::SetRetention(rule) => format!("set the retention rule: {rule}"),
         AdminAction::SetNodeAddress { node, address } => {
             format!("set the address of node {node} to {address}")

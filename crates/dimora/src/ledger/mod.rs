@@ -13,6 +13,8 @@ mod report;
 mod source;
 mod transfer_row;
 mod transfers;
+mod watch;
+mod watch_lines;
 
 use clap::Subcommand;
 
@@ -31,7 +33,8 @@ Example:
   dimora ledger positions --key demo/operators/operator-1.key
   dimora ledger positions --key demo/operators/operator-1.key --day 2027-01-07 --json > close.json
   dimora ledger transfers --data demo/node-0/data --bank bank-1 --format csv
-  dimora ledger commands --data demo/node-0/data";
+  dimora ledger commands --data demo/node-0/data
+  dimora ledger watch --key auditor.key --cursor 812:0:5f1c09e2a7b3d648";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -44,6 +47,9 @@ pub enum Command {
     /// Print the administration log
     #[command(after_help = EXAMPLE)]
     Commands(commands::CommandsOptions),
+    /// Stream every outcome as JSON lines, as an auditor or an operator
+    #[command(after_help = EXAMPLE)]
+    Watch(watch::WatchOptions),
 }
 
 impl Command {
@@ -52,6 +58,7 @@ impl Command {
             Self::Positions(options) => options.print_positions(output).await?,
             Self::Transfers(options) => options.print_transfers(output).await?,
             Self::Commands(options) => options.print_commands(output).await?,
+            Self::Watch(options) => options.print_outcomes().await?,
         }
         Ok(ExitStatus::Success)
     }

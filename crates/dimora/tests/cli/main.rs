@@ -23,6 +23,7 @@ mod import_agents;
 mod import_dates;
 mod interrupted_start;
 mod ledger;
+mod ledger_watch;
 mod lost_directories;
 mod margin;
 mod moves;
