@@ -99,7 +99,7 @@ impl Client {
         replies: &[(BlockHeader, ReplySignature)],
     ) -> Option<BlockCertificate> {
         let cluster = self.cluster();
-        let message = header.compute_signing_digest(cluster.cluster_id());
+        let message = header.compute_signing_digest(cluster.era_id());
         let mut replies: Vec<_> = replies
             .iter()
             .filter(|(other, reply)| {
@@ -116,7 +116,7 @@ impl Client {
 
 /// Returns true if fewer than f+1 nodes have signed `certificate` under their current keys.
 pub fn needs_renewal(certificate: &BlockCertificate, committee: &Committee) -> bool {
-    let message = (certificate.header).compute_signing_digest(committee.cluster_id());
+    let message = (certificate.header).compute_signing_digest(committee.era_id());
     let has_signed = |node: &NodeId| {
         let key = (committee.get_key(*node)).filter(|key| !committee.is_revoked(key));
         let mut replies = certificate.replies.iter().filter(|it| it.node == *node);

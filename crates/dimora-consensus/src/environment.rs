@@ -40,8 +40,8 @@ impl Environment {
     }
 
     pub fn sign<T: Signable>(&self, content: T) -> Arc<Signed<T>> {
-        let cluster_id = self.committee.cluster_id();
-        Arc::new(Signed::sign(content, self.node, &self.key, cluster_id))
+        let era_id = self.committee.era_id();
+        Arc::new(Signed::sign(content, self.node, &self.key, era_id))
     }
 
     /// Decides whether a message that does not verify is its sender's fault. Nodes execute a revocation

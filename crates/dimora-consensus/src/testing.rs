@@ -42,13 +42,8 @@ pub const fn from_ms(milliseconds: u64) -> Duration {
 }
 
 pub fn sign_as<T: Signable>(env: &Environment, signer: NodeId, content: T) -> Arc<Signed<T>> {
-    let cluster_id = env.committee.cluster_id();
-    Arc::new(Signed::sign(
-        content,
-        signer,
-        &derive_key(signer),
-        cluster_id,
-    ))
+    let era_id = env.committee.era_id();
+    Arc::new(Signed::sign(content, signer, &derive_key(signer), era_id))
 }
 
 /// Returns a statement that has no ack or vote apart from what `edit` sets.

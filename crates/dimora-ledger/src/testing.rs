@@ -80,27 +80,22 @@ impl TestCluster {
     /// Signs with the submitter's genesis key, and with a nonce only where the rules need one.
     /// Panics if `operation` exceeds a limit.
     pub fn sign_request(&self, submitter: Submitter, operation: &Operation) -> Arc<SignedRequest> {
-        let (cluster_id, key) = (self.file.cluster_id(), derive_test_key(submitter));
+        let (era_id, key) = (self.file.era_id(), derive_test_key(submitter));
         let request = match operation {
             Operation::Admin(_) if self.rule_version >= RuleVersion::V3 => {
-                SignedRequest::sign_with_nonce(cluster_id, submitter, &key, [0; 8], operation)
+                SignedRequest::sign_with_nonce(era_id, submitter, &key, [0; 8], operation)
             }
-            _ => SignedRequest::sign(cluster_id, submitter, &key, operation),
+            _ => SignedRequest::sign(era_id, submitter, &key, operation),
         };
         Arc::new(request.expect("the test operation must be valid"))
     }
 
     /// Signs as the client library does: with the nonce of one call, and asking for replays.
     pub fn sign_call(&self, bank: BankId, nonce: u64, operation: &Operation) -> Arc<SignedRequest> {
-        let (cluster_id, submitter) = (self.file.cluster_id(), Submitter::Bank(bank));
+        let (era_id, submitter) = (self.file.era_id(), Submitter::Bank(bank));
         let key = derive_test_key(submitter);
-        let request = SignedRequest::sign_with_nonce(
-            cluster_id,
-            submitter,
-            &key,
-            nonce.to_le_bytes(),
-            operation,
-        );
+        let request =
+            SignedRequest::sign_with_nonce(era_id, submitter, &key, nonce.to_le_bytes(), operation);
         Arc::new(request.expect("the test operation must be valid"))
     }
 
@@ -109,7 +104,7 @@ impl TestCluster {
         let mut command = SignedCommand::new(sequence, action);
         for index in 0..2 {
             command.add_signature(
-                self.file.cluster_id(),
+                self.file.era_id(),
                 &derive_test_key(Submitter::Operator(index)),
             );
         }
@@ -123,17 +118,12 @@ impl TestCluster {
         time: Timestamp,
         requests: Vec<Arc<SignedRequest>>,
     ) -> Block {
-        let (committee, cluster_id) = (self.file.committee(), self.file.cluster_id());
+        let (committee, era_id) = (self.file.committee(), self.file.era_id());
         let genesis_cut = || Cut::genesis(committee.node_count());
         let mut cut = parent.map_or_else(genesis_cut, |block| block.proposal.cut.clone());
         let lane = NodeId(0);
         let batch = Batch::new(lane, cut.0[0], time, requests);
-        let batch = Signed::sign(
-            batch,
-            lane,
-            &derive_test_key(Submitter::Node(lane)),
-            cluster_id,
-        );
+        let batch = Signed::sign(batch, lane, &derive_test_key(Submitter::Node(lane)), era_id);
         cut.0[0] = batch.tip();
         let (instance, view) = (InstanceId::MASTER, self.view.into());
         let parent = parent.map_or(Tip::GENESIS, |block| block.proposal.tip());
@@ -150,7 +140,7 @@ impl TestCluster {
             },
             primary,
             &key,
-            cluster_id,
+            era_id,
         );
         Block {
             proposal: Arc::new(proposal),

@@ -139,17 +139,17 @@ impl Batch {
     }
 
     /// Adds the signature of every request to `verifier`.
-    pub fn add_signatures(&self, cluster_id: &Digest, verifier: &mut BatchVerifier) {
+    pub fn add_signatures(&self, era_id: &Digest, verifier: &mut BatchVerifier) {
         for request in self.requests() {
-            let message = request.signing_digest(cluster_id);
+            let message = request.signing_digest(era_id);
             verifier.add(&request.public_key(), &message, &request.signature());
         }
     }
 
     /// Returns true if every request is signed by the key that it carries.
-    pub fn verify_requests(&self, cluster_id: &Digest) -> bool {
+    pub fn verify_requests(&self, era_id: &Digest) -> bool {
         let mut verifier = BatchVerifier::default();
-        self.add_signatures(cluster_id, &mut verifier);
+        self.add_signatures(era_id, &mut verifier);
         verifier.verify()
     }
 }

@@ -133,8 +133,8 @@ pub struct BlockHeader {
 
 impl BlockHeader {
     /// Returns the 32 bytes that a node's reply signs.
-    pub fn compute_signing_digest(&self, cluster_id: &Digest) -> Digest {
-        compute_signing_digest(cluster_id, &self.compute_digest())
+    pub fn compute_signing_digest(&self, era_id: &Digest) -> Digest {
+        compute_signing_digest(era_id, &self.compute_digest())
     }
 }
 
@@ -203,7 +203,7 @@ impl BlockCertificate {
         if !has_distinct_signers(self.replies.iter().map(|reply| reply.node), required) {
             return Err(BlockCertificateError::TooFewReplies { height, required });
         }
-        let message = self.header.compute_signing_digest(committee.cluster_id());
+        let message = self.header.compute_signing_digest(committee.era_id());
         if self.is_signed_with_first_keys(&message, committee) {
             return Ok(());
         }

@@ -73,9 +73,9 @@ pub struct ExecutedCommand {
 
 impl UpdateReceipt {
     /// Returns the 32 bytes that each node signs.
-    pub fn compute_signing_digest(&self, cluster_id: &Digest, command: &SignedCommand) -> Digest {
+    pub fn compute_signing_digest(&self, era_id: &Digest, command: &SignedCommand) -> Digest {
         let content = (self.previous, command.compute_digest(), self.height);
-        compute_signing_digest(cluster_id, &hash_value("dimora/update/1", &content))
+        compute_signing_digest(era_id, &hash_value("dimora/update/1", &content))
     }
 }
 
@@ -84,7 +84,7 @@ impl ClusterUpdate {
     /// `previous`, which left the members of `directory`. Signatures under `ignored_keys` do not count.
     pub(crate) fn verify_receipt(
         &self,
-        cluster_id: &Digest,
+        era_id: &Digest,
         previous: &Digest,
         directory: &Directory,
         ignored_keys: &[PublicKey],
@@ -93,7 +93,7 @@ impl ClusterUpdate {
         if receipt.previous != *previous {
             return Err(UpdateError::Gap(receipt.previous));
         }
-        let message = receipt.compute_signing_digest(cluster_id, &self.command);
+        let message = receipt.compute_signing_digest(era_id, &self.command);
         let nodes = directory.nodes().entries();
         let mut signers = Vec::new();
         for ReplySignature { node, signature } in &receipt.replies {

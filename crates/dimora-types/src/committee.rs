@@ -72,6 +72,11 @@ impl Committee {
         &self.cluster_id
     }
 
+    /// What every signature covers.
+    pub fn era_id(&self) -> &Digest {
+        &self.cluster_id
+    }
+
     pub fn node_count(&self) -> usize {
         self.keys.len()
     }

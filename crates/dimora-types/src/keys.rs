@@ -115,9 +115,9 @@ impl fmt::Debug for SecretKey {
 }
 
 /// Returns the 32 bytes that are signed: they bind the cluster and a domain-tagged content digest.
-pub fn compute_signing_digest(cluster_id: &Digest, content: &Digest) -> Digest {
+pub fn compute_signing_digest(era_id: &Digest, content: &Digest) -> Digest {
     Hasher::new("dimora/signature/1")
-        .add(cluster_id)
+        .add(era_id)
         .add(content)
         .finish()
 }

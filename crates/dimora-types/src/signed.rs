@@ -40,10 +40,10 @@ pub struct Signed<T> {
 }
 
 impl<T: Signable> Signed<T> {
-    pub fn sign(content: T, signer: NodeId, key: &SecretKey, cluster_id: &Digest) -> Self {
+    pub fn sign(content: T, signer: NodeId, key: &SecretKey, era_id: &Digest) -> Self {
         let digest = content.compute_digest();
-        let signature = key.sign(&compute_signing_digest(cluster_id, &digest));
-        let verified_under = OnceLock::from((key.public_key(), *cluster_id));
+        let signature = key.sign(&compute_signing_digest(era_id, &digest));
+        let verified_under = OnceLock::from((key.public_key(), *era_id));
         Self {
             signer,
             content,
@@ -68,29 +68,29 @@ impl<T: Signable> Signed<T> {
 impl<T> Signed<T> {
     /// Returns true if the signer is in `committee` and the signature is valid. Success is cached.
     pub fn verify(&self, committee: &Committee) -> bool {
-        let cluster_id = *committee.cluster_id();
+        let era_id = *committee.era_id();
         let mut keys = committee.get_accepted_keys(self.signer);
         if keys
             .clone()
-            .any(|key| self.verified_under.get() == Some(&(*key, cluster_id)))
+            .any(|key| self.verified_under.get() == Some(&(*key, era_id)))
         {
             return true;
         }
-        let message = compute_signing_digest(&cluster_id, &self.digest);
+        let message = compute_signing_digest(&era_id, &self.digest);
         let Some(key) = keys.find(|key| key.verify(&message, &self.signature)) else {
             return false;
         };
-        self.verified_under.get_or_init(|| (*key, cluster_id));
+        self.verified_under.get_or_init(|| (*key, era_id));
         true
     }
 
     /// Like [`Signed::verify`], but a retiring key does not count.
     pub fn verify_under_current_key(&self, committee: &Committee) -> bool {
-        let compute_message = || compute_signing_digest(committee.cluster_id(), &self.digest);
+        let compute_message = || compute_signing_digest(committee.era_id(), &self.digest);
         let key = committee.get_key(self.signer);
         key.filter(|key| !committee.is_revoked(key))
             .is_some_and(|key| {
-                self.verified_under.get() == Some(&(*key, *committee.cluster_id()))
+                self.verified_under.get() == Some(&(*key, *committee.era_id()))
                     || key.verify(&compute_message(), &self.signature)
             })
     }
@@ -114,7 +114,7 @@ impl<T> Signed<T> {
         for (message, key) in &unverified {
             verifier.add(
                 key,
-                &compute_signing_digest(committee.cluster_id(), &message.digest),
+                &compute_signing_digest(committee.era_id(), &message.digest),
                 &message.signature,
             );
         }
@@ -122,7 +122,7 @@ impl<T> Signed<T> {
             for (message, key) in unverified {
                 message
                     .verified_under
-                    .get_or_init(|| (*key, *committee.cluster_id()));
+                    .get_or_init(|| (*key, *committee.era_id()));
             }
         }
     }

@@ -29,7 +29,7 @@ impl Fixture {
         };
         let submitter = Submitter::Bank(BankId(bank));
         let request = SignedRequest::sign(
-            self.env.committee.cluster_id(),
+            self.env.committee.era_id(),
             submitter,
             &self.env.key,
             &operation,

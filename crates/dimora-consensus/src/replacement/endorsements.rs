@@ -53,9 +53,8 @@ impl Endorsements {
         }
         let operation = Operation::RecordEvidence(Arc::unwrap_or_clone(evidence));
         let submitter = Submitter::Node(env.node);
-        let request =
-            SignedRequest::sign(env.committee.cluster_id(), submitter, &env.key, &operation)
-                .expect("the limits on evidence keep it within a request");
+        let request = SignedRequest::sign(env.committee.era_id(), submitter, &env.key, &operation)
+            .expect("the limits on evidence keep it within a request");
         Notice::EvidenceSigned(Arc::new(request)).into()
     }
 

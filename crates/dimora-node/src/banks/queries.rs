@@ -96,8 +96,8 @@ impl QueryService {
                 false => Refusal::NotReady,
             }));
         };
-        let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
-        let reply = Reply::sign(header, node, &self.node_key, cluster_id);
+        let (node, era_id) = (self.context.node, self.context.cluster.era_id());
+        let reply = Reply::sign(header, node, &self.node_key, era_id);
         Ok(Ok(Answer::Reply(reply.into())))
     }
 
@@ -167,8 +167,8 @@ impl QueryService {
         let evidence =
             evidence.filter(|it| it.view == view && view < self.context.get_status().view);
         let attestation = evidence.ok_or(Refusal::NotReady)?.build_attestation();
-        let (node, cluster_id) = (self.context.node, self.context.cluster.cluster_id());
-        let signed = Signed::sign(attestation, node, &self.node_key, cluster_id);
+        let (node, era_id) = (self.context.node, self.context.cluster.era_id());
+        let signed = Signed::sign(attestation, node, &self.node_key, era_id);
         Ok(Answer::Attestation(signed.into()))
     }
 }

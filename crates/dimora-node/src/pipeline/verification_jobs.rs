@@ -148,7 +148,7 @@ pub(super) mod tests {
             vec![request; request_count],
         );
         let key = derive_test_key(Submitter::Node(lane));
-        Arc::new(Signed::sign(batch, lane, &key, cluster.file.cluster_id()))
+        Arc::new(Signed::sign(batch, lane, &key, cluster.file.era_id()))
     }
 
     #[test]

@@ -59,38 +59,38 @@ impl Drop for Verifier {
 }
 
 fn verify_round(context: &Context, shards: &Shards, round: Round) {
-    let cluster_id = context.cluster.cluster_id();
+    let era_id = context.cluster.era_id();
     let batched = round.batches.iter().flat_map(|batch| batch.requests());
     let requests = list_unsuspected(&round.submissions).chain(batched);
     let signature_count = requests.clone().count();
     (context.metrics.verification_round_signatures).observe(signature_count as f64);
-    let is_round_valid = verify_together(cluster_id, requests);
+    let is_round_valid = verify_together(era_id, requests);
 
     let mut submissions = round.submissions;
-    for invalid in take_invalid_submissions(cluster_id, &mut submissions, is_round_valid) {
+    for invalid in take_invalid_submissions(era_id, &mut submissions, is_round_valid) {
         shards.refuse_request(&invalid.request, &Refusal::InvalidSignature);
     }
     if !submissions.is_empty() {
         context.send_to_core(CoreEvent::Submissions(submissions));
     }
     for batch in round.batches {
-        let is_valid = is_round_valid || batch.verify_requests(cluster_id);
+        let is_valid = is_round_valid || batch.verify_requests(era_id);
         context.send_input(Input::BatchVerified { batch, is_valid });
     }
 }
 
 /// `is_round_valid` is the result of a check that has covered all but the suspect submissions.
 fn take_invalid_submissions(
-    cluster_id: &Digest,
+    era_id: &Digest,
     submissions: &mut Vec<Submission>,
     is_round_valid: bool,
 ) -> Vec<Submission> {
     let mut verdicts = Vec::with_capacity(submissions.len());
     for group in submissions.chunks(GROUP_SUBMISSION_COUNT) {
-        let is_group_valid = is_round_valid || verify_together(cluster_id, list_unsuspected(group));
+        let is_group_valid = is_round_valid || verify_together(era_id, list_unsuspected(group));
         verdicts.extend(group.iter().map(|submission| {
             (is_group_valid && !submission.is_suspect)
-                || submission.request.verify_signature(cluster_id)
+                || submission.request.verify_signature(era_id)
         }));
     }
     let mut verdicts = verdicts.into_iter();
@@ -104,13 +104,10 @@ fn list_unsuspected(submissions: &[Submission]) -> impl Iterator<Item = &SignedR
     unsuspected.map(|submission| &*submission.request)
 }
 
-fn verify_together<'a>(
-    cluster_id: &Digest,
-    requests: impl Iterator<Item = &'a SignedRequest>,
-) -> bool {
+fn verify_together<'a>(era_id: &Digest, requests: impl Iterator<Item = &'a SignedRequest>) -> bool {
     let mut verifier = BatchVerifier::default();
     for request in requests {
-        let message = request.signing_digest(cluster_id);
+        let message = request.signing_digest(era_id);
         verifier.add(&request.public_key(), &message, &request.signature());
     }
     verifier.verify()
@@ -127,7 +124,7 @@ mod tests {
     fn exactly_the_invalid_submissions_are_taken_and_the_others_keep_their_order() {
         let cluster = TestCluster::new(4, 1);
         let other_cluster = TestCluster::new(4, 2);
-        let cluster_id = cluster.file.cluster_id();
+        let era_id = cluster.file.era_id();
         let is_suspect = |index: u8| index.is_multiple_of(10);
         // The second case has only suspects' invalid signatures, so that the round is valid.
         for invalid_indexes in [&[0, 31, 32, 70, 99][..], &[10, 90]] {
@@ -150,7 +147,7 @@ mod tests {
             let list_digests =
                 |items: &[Submission]| Vec::from_iter(items.iter().map(|it| it.request.digest()));
             let mut submissions: Vec<_> = (0..100).map(create_submission).collect();
-            let is_round_valid = verify_together(cluster_id, list_unsuspected(&submissions));
+            let is_round_valid = verify_together(era_id, list_unsuspected(&submissions));
             assert_eq!(
                 is_round_valid,
                 invalid_indexes.iter().copied().all(is_suspect)
@@ -160,7 +157,7 @@ mod tests {
                 .map(|index| expected_valid[usize::from(*index)])
                 .collect();
             expected_valid.retain(|digest| !expected_invalid.contains(digest));
-            let invalid = take_invalid_submissions(cluster_id, &mut submissions, is_round_valid);
+            let invalid = take_invalid_submissions(era_id, &mut submissions, is_round_valid);
             assert_eq!(list_digests(&invalid), expected_invalid);
             assert_eq!(list_digests(&submissions), expected_valid);
         }

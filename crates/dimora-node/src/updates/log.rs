@@ -198,7 +198,7 @@ impl UpdateLog {
         let mut keys: Vec<PublicKey> = entries.iter().map(|entry| entry.key).collect();
         for ClusterUpdate { command, receipt } in &mut self.pending {
             let Some(receipt) = receipt else { continue };
-            let message = receipt.compute_signing_digest(self.cluster.cluster_id(), command);
+            let message = receipt.compute_signing_digest(self.cluster.era_id(), command);
             let has_signed =
                 |replies: &[ReplySignature], node| replies.iter().any(|it| it.node == node);
             if keys[self.node.index()] == self.key.public_key()

@@ -68,7 +68,7 @@ impl Identity {
             content,
             self.node,
             &self.key,
-            self.committee.cluster_id(),
+            self.committee.era_id(),
         ))
     }
 

@@ -11,7 +11,7 @@ use dimora_types::{
 use crate::random::Random;
 
 pub struct Administration {
-    cluster_id: Digest,
+    era_id: Digest,
     random: Random,
     operators: OperatorSet,
     pub bank_count: u32,
@@ -27,7 +27,7 @@ pub struct Administration {
 impl Administration {
     pub fn new(cluster: &ClusterFile, random: Random) -> Self {
         Self {
-            cluster_id: *cluster.cluster_id(),
+            era_id: *cluster.era_id(),
             random,
             operators: cluster.spec().operators.clone(),
             bank_count: cluster.spec().banks.len() as u32,
@@ -49,11 +49,11 @@ impl Administration {
         let mut command = SignedCommand::new(self.next_sequence, action);
         let signer_count = self.operators.threshold - u8::from(self.random.draw_bool(0.1));
         for operator in (0..signer_count).map(Submitter::Operator) {
-            command.add_signature(&self.cluster_id, &derive_test_key(operator));
+            command.add_signature(&self.era_id, &derive_test_key(operator));
         }
         // An outsider's signature counts for nothing, and makes the request unique.
         command.add_signature(
-            &self.cluster_id,
+            &self.era_id,
             &SecretKey::from_seed(self.random.draw_bytes()),
         );
         Some(command)

@@ -19,7 +19,7 @@ use crate::random::Random;
 const MAX_RECENT_TRANSFER_COUNT: usize = 32;
 
 pub struct Workload {
-    cluster_id: Digest,
+    era_id: Digest,
     random: Random,
     /// The keys that have been used or changed. The others are derived when needed.
     keys: BTreeMap<Submitter, SecretKey>,
@@ -33,7 +33,7 @@ pub struct Workload {
 impl Workload {
     pub fn new(cluster: &ClusterFile, mut random: Random) -> Self {
         Self {
-            cluster_id: *cluster.cluster_id(),
+            era_id: *cluster.era_id(),
             administration: Administration::new(cluster, random.fork_stream()),
             random,
             keys: BTreeMap::new(),
@@ -65,9 +65,9 @@ impl Workload {
         let is_command = matches!(operation, Operation::Admin(_));
         let request = match nonce.or(is_command.then_some([0; 8])) {
             Some(nonce) => {
-                SignedRequest::sign_with_nonce(&self.cluster_id, submitter, key, nonce, operation)
+                SignedRequest::sign_with_nonce(&self.era_id, submitter, key, nonce, operation)
             }
-            None => SignedRequest::sign(&self.cluster_id, submitter, key, operation),
+            None => SignedRequest::sign(&self.era_id, submitter, key, operation),
         };
         Arc::new(request.expect("the workload stays within the limits on a request"))
     }

@@ -139,7 +139,7 @@ impl History {
     pub(crate) fn verify_signature(&mut self, request: &SignedRequest) -> bool {
         let key = (request.digest(), request.signature());
         self.valid_signatures.contains(&key)
-            || (request.verify_signature(self.cluster.cluster_id())
+            || (request.verify_signature(self.cluster.era_id())
                 && self.valid_signatures.insert(key))
     }
 

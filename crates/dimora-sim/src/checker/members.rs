@@ -16,17 +16,17 @@ pub fn append_update(
     executed: &SignedCommand,
     height: Height,
 ) -> ClusterFile {
-    let cluster_id = cluster.cluster_id();
+    let era_id = cluster.era_id();
     let mut command = SignedCommand::new(executed.sequence, executed.action.clone());
     for operator in 0..cluster.spec().operators.threshold {
-        command.add_signature(cluster_id, &derive_test_key(Submitter::Operator(operator)));
+        command.add_signature(era_id, &derive_test_key(Submitter::Operator(operator)));
     }
     let mut receipt = UpdateReceipt {
         previous: cluster.chain().last_digest(),
         height,
         replies: Vec::new(),
     };
-    let message = receipt.compute_signing_digest(cluster_id, &command);
+    let message = receipt.compute_signing_digest(era_id, &command);
     let committee = cluster.committee();
     let sign_reply = |node: NodeId| {
         let key = derive_test_key(Submitter::Node(node));

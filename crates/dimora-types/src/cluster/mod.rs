@@ -223,6 +223,11 @@ impl ClusterFile {
         self.committee.cluster_id()
     }
 
+    /// What every signature covers. Until the operators resume the ledger, it is the cluster id.
+    pub fn era_id(&self) -> &Digest {
+        self.committee.era_id()
+    }
+
     /// The nodes' keys after the file's updates.
     pub fn committee(&self) -> &Committee {
         &self.committee

@@ -70,9 +70,9 @@ fn collect_signers(
     candidates: &OperatorSet,
     client: &Client,
 ) -> BTreeSet<PublicKey> {
-    let cluster_id = *client.cluster().cluster_id();
+    let era_id = *client.cluster().era_id();
     (copies.iter())
-        .flat_map(|copy| copy.find_signers(&cluster_id, candidates))
+        .flat_map(|copy| copy.find_signers(&era_id, candidates))
         .collect()
 }
 

@@ -161,7 +161,7 @@ impl SignOptions {
             "{} is not the key of an operator",
             self.key.display()
         );
-        command.add_signature(cluster.cluster_id(), &key);
+        command.add_signature(cluster.era_id(), &key);
         OutputFile::create(path)?.commit(&encode_command_file(&command, &cluster)?)?;
         print_command(&command, &cluster, output)
     }

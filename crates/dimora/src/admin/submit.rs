@@ -72,7 +72,7 @@ impl SubmitOptions {
         let command = merge_copies(&copies, cluster);
         // An earlier number is decided, and the ledger only returns its result.
         if command.sequence >= next_sequence.value {
-            (command.verify(cluster.cluster_id(), cluster.directory().operators())).map_err(
+            (command.verify(cluster.era_id(), cluster.directory().operators())).map_err(
                 |error| {
                     ExitStatus::Rejected.into_error(format!("the command was not sent: {error}"))
                 },
@@ -223,20 +223,20 @@ pub fn find_operators(cluster: &ClusterFile, sequence: u64) -> &OperatorSet {
 
 /// Returns the command with each signature of any copy that counts for it.
 fn merge_copies(copies: &[SignedCommand], cluster: &ClusterFile) -> SignedCommand {
-    let (cluster_id, operators) = (
-        cluster.cluster_id(),
+    let (era_id, operators) = (
+        cluster.era_id(),
         find_operators(cluster, copies[0].sequence),
     );
     let valid = copies
         .iter()
-        .flat_map(|copy| copy.find_valid_signatures(cluster_id, operators));
+        .flat_map(|copy| copy.find_valid_signatures(era_id, operators));
     let signatures: BTreeMap<_, _> = valid
         .map(|entry| (entry.public_key, entry.clone()))
         .collect();
     let mut signatures: Vec<_> = signatures.into_values().collect();
     let cosigners = cluster.directory().find_cosigners(&copies[0].action);
     let cosignatures: BTreeMap<_, _> = (copies.iter())
-        .flat_map(|copy| copy.find_valid_signatures(cluster_id, &cosigners))
+        .flat_map(|copy| copy.find_valid_signatures(era_id, &cosigners))
         .map(|entry| (entry.public_key, entry.clone()))
         .collect();
     // The cosigners' threshold leaves room for that of the operators.

@@ -37,8 +37,8 @@ fn sign_request(count: usize, roster: &Roster, context: &mut Context) -> Arc<Sig
         Transfer::new(id, payee, UNCOVERED_AMOUNT, Currency::EUR, context.now.wall)
     });
     let operation = Operation::Transfers(transfers.collect());
-    let cluster_id = roster.committee.cluster_id();
-    let request = SignedRequest::sign(cluster_id, Submitter::Bank(*payer), key, &operation);
+    let era_id = roster.committee.era_id();
+    let request = SignedRequest::sign(era_id, Submitter::Bank(*payer), key, &operation);
     Arc::new(request.expect("MAX_REQUEST_TRANSFER_COUNT transfers fit in a request"))
 }
 

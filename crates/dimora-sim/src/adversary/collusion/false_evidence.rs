@@ -68,7 +68,7 @@ impl FalseEvidence {
             evidence = evidence.with_endorsement(identity.sign(endorsement));
         }
         let request = SignedRequest::sign(
-            identity.committee.cluster_id(),
+            identity.committee.era_id(),
             Submitter::Node(identity.node),
             &identity.key,
             &Operation::RecordEvidence(evidence),
