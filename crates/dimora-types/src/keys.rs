@@ -11,7 +11,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::VerificationKey;
 
 use crate::encoding::implement_hex_text;
-use crate::hash::{Digest, Hasher};
+use crate::hash::{Digest, hash_short_input};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
@@ -116,8 +116,5 @@ impl fmt::Debug for SecretKey {
 
 /// Returns the 32 bytes that are signed: they bind the cluster and a domain-tagged content digest.
 pub fn compute_signing_digest(era_id: &Digest, content: &Digest) -> Digest {
-    Hasher::new("dimora/signature/1")
-        .add(era_id)
-        .add(content)
-        .finish()
+    hash_short_input("dimora/signature/1", &[&era_id.0, &content.0])
 }

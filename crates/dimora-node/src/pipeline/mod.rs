@@ -4,6 +4,7 @@ mod committer;
 mod driver;
 mod executor;
 mod inspector;
+mod simd_verifier;
 mod verification_jobs;
 mod verification_queue;
 mod verifier;

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use dimora_consensus::Input;
 use dimora_service::Submission;
-use dimora_types::{BatchVerifier, Digest, Refusal, SignedRequest};
+use dimora_types::{Digest, Refusal, SignedRequest};
 
 use super::CoreEvent;
+use super::simd_verifier::{SignatureCheck, verify_signatures};
 use super::verification_jobs::Round;
 use super::verification_queue::VerificationQueue;
 use crate::banks::Shards;
@@ -105,12 +106,11 @@ fn list_unsuspected(submissions: &[Submission]) -> impl Iterator<Item = &SignedR
 }
 
 fn verify_together<'a>(era_id: &Digest, requests: impl Iterator<Item = &'a SignedRequest>) -> bool {
-    let mut verifier = BatchVerifier::default();
-    for request in requests {
-        let message = request.signing_digest(era_id);
-        verifier.add(&request.public_key(), &message, &request.signature());
-    }
-    verifier.verify()
+    verify_signatures(requests.map(|request| SignatureCheck {
+        key: request.public_key(),
+        message: request.signing_digest(era_id),
+        signature: request.signature(),
+    }))
 }
 
 #[cfg(test)]

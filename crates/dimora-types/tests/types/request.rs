@@ -154,6 +154,26 @@ fn a_nonce_changes_the_digest_and_not_the_operation() {
 }
 
 #[test]
+fn only_a_request_with_the_tag_7_signs_a_digest_that_starts_with_0() {
+    let cluster_id = Digest::default();
+    let key = SecretKey::from_seed([1; 32]);
+    let sender = encode(&(key.public_key(), Submitter::Bank(BankId(1))));
+    let operation = encode(&Operation::Transfers(vec![build_transfer()]));
+    for (nonce, is_zeroed) in [(&[][..], false), (&[5; 9], false), (&[7; 9], true)] {
+        let body = [&sender, nonce, &operation].concat();
+        let content = Hasher::new("dimora/request/1").add_bytes(&body).finish();
+        let whole = compute_signing_digest(&cluster_id, &content);
+        let mut zeroed = whole;
+        zeroed.0[0] = 0;
+        let verdicts = [whole, zeroed].map(|message| {
+            let request = SignedRequest::from_parts(body.clone().into(), key.sign(&message));
+            request.unwrap().verify_signature(&cluster_id)
+        });
+        assert_eq!(verdicts, [!is_zeroed, is_zeroed], "nonce {nonce:?}");
+    }
+}
+
+#[test]
 fn checks_returns_and_pins_count_as_operations() {
     let guard = |mode| Some(Guard::new("key", "value", mode));
     let with_checks = |is_undated, guards| {
