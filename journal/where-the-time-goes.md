@@ -32,7 +32,7 @@ and the quorums of each step, that is **147 ms** for the median transfer, and 2 
 | 120,000 | 120,000 | 252–279 | 394–512 | 801 | 1–4 | 0 |
 | **250,000** | 245,000, repeats included | 1,036–1,321 | 5,309–15,792 | 16,700 | 52–219 | 0 |
 | 250,000, data on a loop device | 242,000 | 1,267–4,164 | 11,205–17,494 | 24,611 | 45–1,983 | 1, under `lag` |
-| 450,000, without retries of refusals | 289,000, of which 254,000 reached the banks in time | 2,301–3,306 | 10,056–10,234 | 10,707 | 28–187 | 0 |
+| 450,000, without retries of refusals | 289,000 | 2,301–3,306 | 10,056–10,234 | 10,707 | 28–187 | 0 |
 
 Ranges cover the banks' machines, in one run each. **The rate is 3.1 times from its limit, and the typical request at 250,000/s 8 times.**
 
