@@ -1,6 +1,7 @@
 //! The `trace` command: a production node that records when each batch and block passes each phase.
 
 mod certification;
+mod hostility;
 mod tracer;
 
 use std::fs::File;
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use dimora_node::{Hooks, NodeConfig};
 
+use self::hostility::HostilityArguments;
 use self::tracer::{TraceEvent, Tracer};
 
 /// The most that a trace loses if its node is killed.
@@ -27,6 +29,8 @@ pub struct TraceArguments {
     /// Receives one line per event
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    #[command(flatten)]
+    hostility: HostilityArguments,
 }
 
 /// Runs until SIGTERM, SIGINT or a failure of the node.
@@ -40,9 +44,13 @@ pub fn run_traced_node(arguments: &TraceArguments) -> Result<()> {
         .spawn(move || write_events(&events, file))?;
     let node = config.node;
     let committee = config.cluster.committee().clone();
+    let hooks = arguments.hostility.build_hooks(&config);
+    let wrap_core = hooks.wrap_core;
     let hooks = Hooks {
-        wrap_core: Box::new(move |core| Box::new(Tracer::new(core, node, &committee, sender))),
-        ..Hooks::default()
+        wrap_core: Box::new(move |core| {
+            Box::new(Tracer::new(wrap_core(core), node, &committee, sender))
+        }),
+        ..hooks
     };
     dimora_node::run_with_hooks(config, hooks)?;
     let result = writer.join().expect("the writer does not panic");

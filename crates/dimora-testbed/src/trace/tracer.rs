@@ -29,8 +29,8 @@ impl fmt::Display for TraceEvent {
     }
 }
 
-pub struct Tracer<C> {
-    core: C,
+pub struct Tracer {
+    core: Box<dyn Core>,
     node: NodeId,
     events: Sender<TraceEvent>,
     certified_heights: CertifiedHeights,
@@ -39,8 +39,13 @@ pub struct Tracer<C> {
     unsent_envelopes: Vec<Envelope>,
 }
 
-impl<C> Tracer<C> {
-    pub fn new(core: C, node: NodeId, committee: &Committee, events: Sender<TraceEvent>) -> Self {
+impl Tracer {
+    pub fn new(
+        core: Box<dyn Core>,
+        node: NodeId,
+        committee: &Committee,
+        events: Sender<TraceEvent>,
+    ) -> Self {
         Self {
             core,
             node,
@@ -109,7 +114,7 @@ impl<C> Tracer<C> {
     }
 }
 
-impl<C: Core> Core for Tracer<C> {
+impl Core for Tracer {
     fn handle_input(&mut self, input: Input, now: Now) {
         match &input {
             Input::Message { from, message } => self.record_message(*from, message),
