@@ -7,6 +7,7 @@
 mod admission_window;
 mod congestion;
 mod queue;
+mod request_index;
 mod resends;
 mod sealing;
 #[cfg(test)]
@@ -24,7 +25,8 @@ use crate::peers::CertificationTime;
 use admission_window::AdmissionWindow;
 use congestion::CongestionMeter;
 use queue::RequestQueue;
-use resends::{Resends, Stage};
+use request_index::Stage;
+use resends::Resends;
 
 #[derive(Debug)]
 pub struct Mempool {
@@ -62,11 +64,11 @@ impl Mempool {
         is_resend: bool,
         lanes: &Lanes,
     ) -> Admission {
-        let stage = is_resend
+        let location = is_resend
             .then(|| self.resends.find_request(&request, lanes))
             .flatten();
-        if stage == Some(Stage::Certified) {
-            self.resends.await_request(&request);
+        if let Some(location) = location.filter(|it| it.stage == Stage::Certified) {
+            self.resends.await_request(&request, location);
             return Admission::AlreadyCertified;
         }
         // L5: only this node's own lane counts, so the other lanes cannot make it refuse a bank.
@@ -81,9 +83,10 @@ impl Mempool {
         {
             return Admission::Overloaded;
         }
-        if stage == Some(Stage::Stored) {
+        if let Some(location) = location {
             let own_delay = self.congestion.get_queueing_delay(env.uptime());
-            self.resends.hold_request(request, own_delay, env.uptime());
+            self.resends
+                .hold_request(request, location, own_delay, env.uptime());
         } else {
             self.queue_request(env, request);
         }
@@ -109,7 +112,7 @@ impl Mempool {
         self.congestion.record_certified(own_height, env.uptime());
     }
 
-    pub fn record_block(&mut self, block: Arc<Block>) {
+    pub fn record_block(&mut self, block: &Block) {
         self.resends.record_block(block);
     }
 

@@ -2,118 +2,125 @@
 //!
 //! A request in a certified batch only waits for its outcome. One in a batch that is merely stored is
 //! held for as long as this node's own batches are late: if they are not, the fault is that lane's.
-//! The index is filled only when a resend arrives, so it costs nothing while banks get prompt answers.
+//! The indexes are filled only when a resend arrives, so they cost nothing while banks get prompt answers.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Block, Digest, Height, NodeId, SignedBatch, SignedRequest};
+use dimora_types::{Block, Digest, Height, NodeId, SignedProposal, SignedRequest, Tip};
 
+use super::request_index::{RequestIndex, Stage};
 use crate::lanes::Lane;
 
 /// The most that a censoring entry node can add by sending a batch that is never certified.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
 
-/// How often the index forgets the uncertified batches, some of which may be abandoned forks.
+/// How often the awaited resends that have been executed are forgotten.
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Stage {
-    Stored,
-    Certified,
+/// A batch that holds a resent request.
+#[derive(Clone, Copy, Debug)]
+pub struct Location {
+    pub stage: Stage,
+    owner: NodeId,
+    tip: Tip,
 }
 
-/// The heights up to which a lane is in the index.
-#[derive(Clone, Copy, Debug, Default)]
-struct IndexedHeights {
-    stored: Height,
-    certified: Height,
-    /// The batches up to this height have left the index again, because their epoch is ending.
-    released: Height,
-}
-
-/// The hash maps are never iterated in an order that has an effect.
-#[derive(Debug, Default)]
+/// The hash map is never iterated in an order that has an effect.
+#[derive(Debug)]
 pub struct Resends {
-    /// The requests that are in some batch and not yet executed.
-    stages: foldhash::HashMap<Digest, Stage>,
-    indexed_heights: Vec<IndexedHeights>,
-    purged_at: Duration,
-    /// The delivered blocks that await execution, and whether each is in `stages`.
-    unexecuted_blocks: VecDeque<(Arc<Block>, bool)>,
-    /// The executed block that is still in the index. Removing a large one would delay its reply.
-    executed_block: Option<Arc<Block>>,
+    indexes: Vec<RequestIndex>,
+    /// For each lane, the height up to which undelivered batches do not count, because their epoch is ending.
+    released_heights: Vec<Height>,
+    /// The proposals of the delivered blocks that await execution.
+    unexecuted_proposals: VecDeque<Arc<SignedProposal>>,
     /// The held requests with their deadlines, oldest first.
     held: VecDeque<(Arc<SignedRequest>, Duration)>,
-    /// The resends, held or certified, that this node has not queued and that have no outcome yet.
-    awaited: foldhash::HashSet<Digest>,
     held_bytes: usize,
+    /// The resends, held or certified, that this node has not queued, and the batch that each relies on.
+    awaited: foldhash::HashMap<Digest, Location>,
+    purged_at: Duration,
 }
 
 impl Resends {
     pub fn new(lane_count: usize) -> Self {
         Self {
-            indexed_heights: vec![IndexedHeights::default(); lane_count],
-            ..Self::default()
+            indexes: (0..lane_count).map(|_| RequestIndex::default()).collect(),
+            released_heights: vec![0; lane_count],
+            unexecuted_proposals: VecDeque::new(),
+            held: VecDeque::new(),
+            held_bytes: 0,
+            awaited: foldhash::HashMap::default(),
+            purged_at: Duration::ZERO,
         }
     }
 
     pub fn count_unexecuted_blocks(&self) -> usize {
-        self.unexecuted_blocks.len()
+        self.unexecuted_proposals.len()
     }
 
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }
 
-    pub fn record_block(&mut self, block: Arc<Block>) {
-        self.unexecuted_blocks.push_back((block, false));
+    pub fn record_block(&mut self, block: &Block) {
+        self.unexecuted_proposals.push_back(block.proposal.clone());
+        for batch in &block.batches {
+            self.indexes[batch.lane().index()].record_delivery(batch.clone());
+        }
     }
 
     /// A resend that arrives from now on needs an outcome of its own.
     pub fn record_execution(&mut self) {
-        self.forget_executed_block();
-        self.executed_block = self.unexecuted_blocks.pop_front().map(|(block, _)| block);
-    }
-
-    /// Precedes every use of `stages` and `awaited`.
-    fn forget_executed_block(&mut self) {
-        if let Some(block) = self.executed_block.take()
-            && !(self.stages.is_empty() && self.awaited.is_empty())
-        {
-            for request in block.requests() {
-                self.forget_request(request);
-            }
+        let Some(proposal) = self.unexecuted_proposals.pop_front() else {
+            return;
+        };
+        for (index, tip) in self.indexes.iter_mut().zip(&proposal.cut.0) {
+            index.record_execution(tip.height);
         }
     }
 
     /// Returns true if this node was awaiting the request's outcome.
     pub fn forget_request(&mut self, request: &SignedRequest) -> bool {
-        self.forget_executed_block();
-        self.stages.remove(&request.digest());
-        self.awaited.remove(&request.digest())
+        let location = self.awaited.remove(&request.digest());
+        location.is_some_and(|it| !is_executed(&self.indexes, &it))
     }
 
-    pub fn await_request(&mut self, request: &SignedRequest) {
-        self.forget_executed_block();
-        self.awaited.insert(request.digest());
+    pub fn await_request(&mut self, request: &SignedRequest, location: Location) {
+        self.awaited.insert(request.digest(), location);
     }
 
-    pub fn find_request(&mut self, request: &SignedRequest, lanes: &[Lane]) -> Option<Stage> {
-        self.forget_executed_block();
-        self.update_index(lanes);
-        self.stages.get(&request.digest()).copied()
+    /// Returns a certified batch that holds `request` and is not executed, or else a stored one.
+    pub fn find_request(&mut self, request: &SignedRequest, lanes: &[Lane]) -> Option<Location> {
+        let mut stored = None;
+        for (owner, lane) in (0..).map(NodeId).zip(lanes) {
+            let index = &mut self.indexes[owner.index()];
+            let Some((stage, tip)) = index.find_request(request.digest(), lane) else {
+                continue;
+            };
+            let is_delivered = tip.height <= lane.store().delivered().height;
+            if !is_delivered && tip.height <= self.released_heights[owner.index()] {
+                continue;
+            }
+            let location = Location { stage, owner, tip };
+            match stage {
+                Stage::Certified => return Some(location),
+                Stage::Stored => stored = Some(location),
+            }
+        }
+        stored
     }
 
     pub fn hold_request(
         &mut self,
         request: Arc<SignedRequest>,
+        location: Location,
         own_delay: Duration,
         uptime: Duration,
     ) {
         self.held_bytes += request.encoded_len();
-        self.await_request(&request);
+        self.await_request(&request, location);
         self.held
             .push_back((request, uptime + own_delay.min(MAX_HOLD_DURATION)));
     }
@@ -124,24 +131,31 @@ impl Resends {
         lanes: &[Lane],
         uptime: Duration,
     ) -> Vec<Arc<SignedRequest>> {
-        self.forget_executed_block();
         let mut overdue = Vec::new();
         while let Some((request, _)) = self.held.pop_front_if(|(_, deadline)| *deadline <= uptime) {
             self.held_bytes -= request.encoded_len();
-            if self.awaited.contains(&request.digest())
-                && self.find_request(&request, lanes) != Some(Stage::Certified)
-            {
-                self.awaited.remove(&request.digest());
-                overdue.push(request);
+            let Some(location) = self.awaited.remove(&request.digest()) else {
+                continue;
+            };
+            // The batch may even have been executed during the hold, and lookups omit those.
+            let store = lanes[location.owner.index()].store();
+            let is_delivered = location.tip.height <= store.delivered().height
+                && store.find(location.tip).is_some();
+            let location = if is_delivered {
+                let stage = Stage::Certified;
+                Some(Location { stage, ..location })
+            } else {
+                self.find_request(&request, lanes)
+            };
+            match location.filter(|it| it.stage == Stage::Certified) {
+                Some(location) => self.await_request(&request, location),
+                None => overdue.push(request),
             }
         }
         if uptime >= self.purged_at + PURGE_INTERVAL {
             self.purged_at = uptime;
-            self.stages.retain(|_, stage| *stage == Stage::Certified);
-            self.stages.shrink_to_fit();
-            self.indexed_heights
-                .iter_mut()
-                .for_each(|heights| heights.stored = 0);
+            (self.awaited).retain(|_, location| !is_executed(&self.indexes, location));
+            self.awaited.shrink_to(2 * self.awaited.len());
         }
         overdue
     }
@@ -153,51 +167,22 @@ impl Resends {
         owner: NodeId,
         lane: &Lane,
     ) -> Vec<Arc<SignedRequest>> {
-        let mut height =
-            (self.indexed_heights[owner.index()].released).max(lane.committed_height());
+        let mut height = self.released_heights[owner.index()].max(lane.committed_height());
         let mut awaited = Vec::new();
         while let Some(tip) = lane.store().get_certified_tip(height + 1)
             && let Some(batch) = lane.store().find(tip)
         {
-            let requests = batch.requests().iter();
-            let released = requests.filter(|it| self.forget_request(it));
+            let released = batch.requests().iter().filter(|it| self.forget_request(it));
             awaited.extend(released.map(SignedRequest::to_shared));
             height = tip.height;
         }
-        let heights = &mut self.indexed_heights[owner.index()];
-        heights.released = height;
-        heights.certified = heights.certified.max(height);
+        self.released_heights[owner.index()] = height;
         awaited
     }
+}
 
-    fn update_index(&mut self, lanes: &[Lane]) {
-        let mut index_batch = |batch: &SignedBatch, stage: Stage| {
-            for request in batch.requests() {
-                let known = self.stages.entry(request.digest()).or_insert(stage);
-                *known = stage.max(*known);
-            }
-        };
-        for (block, is_indexed) in &mut self.unexecuted_blocks {
-            if !std::mem::replace(is_indexed, true) {
-                block
-                    .batches
-                    .iter()
-                    .for_each(|batch| index_batch(batch, Stage::Certified));
-            }
-        }
-        for (lane, heights) in lanes.iter().zip(&mut self.indexed_heights) {
-            heights.certified = heights.certified.max(lane.store().delivered().height);
-            while let Some(tip) = lane.store().get_certified_tip(heights.certified + 1)
-                && let Some(batch) = lane.store().find(tip)
-            {
-                index_batch(batch, Stage::Certified);
-                heights.certified = tip.height;
-            }
-            heights.stored = heights.stored.max(heights.certified);
-            while let Some(batch) = lane.store().get(heights.stored + 1) {
-                index_batch(batch, Stage::Stored);
-                heights.stored += 1;
-            }
-        }
-    }
+/// A batch that was only stored may be a fork of the one that has been executed at its height.
+fn is_executed(indexes: &[RequestIndex], location: &Location) -> bool {
+    location.stage == Stage::Certified
+        && location.tip.height <= indexes[location.owner.index()].executed_height()
 }

@@ -1,4 +1,7 @@
-use dimora_types::{BankId, Cut, Operation, Query, Submitter, Timestamp, Tip};
+use dimora_types::{
+    BankId, Cut, InstanceId, InstanceView, Operation, Proposal, Query, RuleVersion, Submitter,
+    Timestamp, Tip,
+};
 
 use super::*;
 use crate::outbox::Outbox;
@@ -111,4 +114,53 @@ fn abandoned_batch_of_another_lane_is_queued_only_for_the_awaited_resends() {
     let batch = fixture.lanes[OTHER_OWNER.index()].store().get(1).unwrap();
     fixture.mempool.requeue_requests(&fixture.env, batch);
     assert_eq!(fixture.seal_batch(), 1);
+}
+
+#[test]
+fn resend_is_found_until_its_block_is_executed() {
+    let mut fixture = Fixture::new();
+    let request = fixture.sign_request(1);
+    let cut = fixture.store_foreign_batch(vec![request.clone()]);
+    fixture.lanes.mark_committed(&cut);
+    let batches = (fixture.lanes).deliver_cut(&fixture.env, &cut, &mut Outbox::default());
+    let proposal = Proposal {
+        rule_version: RuleVersion::CURRENT,
+        instance: InstanceId::MASTER,
+        view: InstanceView::default(),
+        parent: Tip::GENESIS,
+        cut: cut.clone(),
+        time: Some(Timestamp::default()),
+    };
+    let block = Block::assemble(fixture.env.sign(proposal), batches);
+    fixture.mempool.record_block(&block);
+    fixture.lanes.drop_delivered(&cut);
+    assert_eq!(
+        fixture.admit_request(request.clone(), true),
+        Admission::AlreadyCertified
+    );
+    fixture.mempool.record_execution();
+    assert_eq!(fixture.admit_request(request, true), Admission::Accepted);
+    assert_eq!(fixture.seal_batch(), 1);
+}
+
+/// L3: the index still points at the height and the row that the request had in the fork.
+#[test]
+fn resend_in_a_replaced_fork_gets_a_copy() {
+    let mut fixture = Fixture::new();
+    let [forked, certified] = [1, 2].map(|bank| fixture.sign_request(bank));
+    fixture.store_foreign_batch(vec![forked.clone()]);
+    assert_eq!(
+        fixture.admit_request(forked.clone(), true),
+        Admission::Accepted
+    );
+    let cut = fixture.store_foreign_batch(vec![certified.clone()]);
+    fixture.lanes.mark_committed(&cut);
+    fixture.store_foreign_batch(vec![certified.clone()]);
+    assert_eq!(
+        fixture.admit_request(certified, true),
+        Admission::AlreadyCertified
+    );
+    (fixture.mempool).release_held_resends(&fixture.env, &fixture.lanes);
+    assert_eq!(fixture.seal_batch(), 1);
+    assert_eq!(fixture.admit_request(forked, true), Admission::Accepted);
 }

@@ -78,7 +78,7 @@ impl Replica {
 
             Notice::BlockDelivered(block) => {
                 replacement.record_block(env, &block);
-                mempool.record_block(block);
+                mempool.record_block(&block);
                 self.prune_master_proposals();
             }
             Notice::BatchAbandoned(batch) => mempool.requeue_requests(env, &batch),
