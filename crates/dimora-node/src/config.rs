@@ -40,6 +40,8 @@ pub struct NodeConfig {
     pub catch_up_bytes_per_s: u64,
     /// The threads that serve the banks' connections, each with one shard of the banks.
     pub client_thread_count: NonZeroUsize,
+    /// The threads that send, receive and decode the large batches.
+    pub link_thread_count: NonZeroUsize,
     /// Only one of the threads runs unless there is a backlog.
     pub verifier_thread_count: NonZeroUsize,
     /// The least time between two rounds of signature checks that are not full. Larger rounds
@@ -87,6 +89,7 @@ impl NodeConfig {
             machine_scale: derive_machine_scale(core_count),
             catch_up_bytes_per_s: 64 << 20,
             client_thread_count: derive_client_thread_count(core_count, node_count),
+            link_thread_count: derive_link_thread_count(core_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),
             verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
@@ -117,6 +120,11 @@ fn derive_consensus_config(core_count: usize, node_count: usize) -> dimora_conse
 fn derive_client_thread_count(core_count: usize, node_count: usize) -> NonZeroUsize {
     let max_thread_count = if node_count <= 4 { 4 } else { 2 };
     NonZeroUsize::new(max_thread_count.min(core_count / 4)).unwrap_or(NonZeroUsize::MIN)
+}
+
+/// The threads sleep at a low load, whose batches travel with the votes.
+fn derive_link_thread_count(core_count: usize) -> NonZeroUsize {
+    NonZeroUsize::new((core_count / 4).min(2)).unwrap_or(NonZeroUsize::MIN)
 }
 
 /// Leaves two cores to the core and the executor during a backlog. The second thread of a small machine

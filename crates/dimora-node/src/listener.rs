@@ -8,14 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dimora_transport::{Acceptor, Channel, MAX_PEER_ROUND_TRIP, Refusal};
-use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use crate::banks::BankService;
 use crate::connection_pool::ConnectionPool;
 use crate::context::Context;
-use crate::peers::InboundLinks;
+use crate::peers::{InboundLinks, LinkThreads};
 pub use crate::socket::BoundSocket;
 use crate::socket::{Accepted, ListeningSocket};
 use crate::socket_budget::SocketBudget;
@@ -30,7 +29,7 @@ pub struct Listener {
     /// The FIFO queue of the clients that wait for their handshake.
     pub client_queue: Mutex<()>,
     pub peers: InboundLinks,
-    pub peer_runtime: Handle,
+    pub link_threads: LinkThreads,
     pub banks: Arc<BankService>,
 }
 
@@ -82,7 +81,8 @@ impl Listener {
             }
             Ok(incoming) => match self.peers.find_link(&incoming) {
                 Some(link) => {
-                    self.peer_runtime
+                    self.link_threads
+                        .select_runtime(link.peer, incoming.channel)
                         .spawn(hold_permit(link.serve_connection(incoming), permit));
                     return true;
                 }

@@ -24,7 +24,7 @@ use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
 use crate::maintenance::spawn_maintenance;
 use crate::monitor::{self, metrics::Metrics};
-use crate::peers::{BlockServer, InboundLinks, OutboundLinks};
+use crate::peers::{BlockServer, InboundLinks, LinkThreads, OutboundLinks};
 use crate::pipeline::{
     Clock, Driver, VerificationQueue, Verifier, spawn_committer, spawn_executor,
 };
@@ -187,8 +187,9 @@ impl Node {
             receipts: ReceiptDispatcher::spawn(&shards, &context.metrics.limits),
             shards: shards.clone(),
         };
-        let peer_runtime =
+        let core_runtime =
             threads.spawn_runtime("core", config.wake_interval, driver.run(inbox))?;
+        let link_threads = LinkThreads::spawn(&mut threads, &config, core_runtime)?;
 
         spawn_maintenance(
             &mut threads,
@@ -200,7 +201,7 @@ impl Node {
 
         let signer = Arc::new(config.key.clone());
         let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
-        outbound.spawn_senders(&dialer, &peer_runtime, &shards.runtimes);
+        outbound.spawn_senders(&dialer, &link_threads);
         let updates = UpdateService::new(&context, &config, store.reader.clone(), dialer.clone());
         threads.spawn_runtime("updates", Duration::ZERO, updates.run())?;
         let listener = Listener {
@@ -208,7 +209,7 @@ impl Node {
             acceptor: Acceptor::new(*cluster.cluster_id(), signer),
             client_queue: Default::default(),
             peers: inbound,
-            peer_runtime,
+            link_threads,
             banks,
         };
         accept_runtime.spawn(listener.run(socket.listen(&accept_runtime)?));

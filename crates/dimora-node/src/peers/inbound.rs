@@ -1,8 +1,8 @@
 //! The connections that peers dial, and over which this node receives.
 //!
-//! Two limits keep a flooding peer from occupying the core thread. A link's window bounds its
+//! Two limits keep a flooding peer from occupying a thread. A link's window bounds its
 //! messages in the core's inbox, so the links take turns. A link's CPU budget is charged with the
-//! time that the thread spends on reading, decoding and handling its messages, whatever they hold.
+//! time that is spent on reading, decoding and handling its messages, whatever they hold.
 //! At either limit the link is not read, and TCP pushes back on the sender.
 
 use std::convert::Infallible;
@@ -40,6 +40,9 @@ const BUSY_CPU_US: f64 = 10_000.0;
 const CONTROL_CPU_SHARE: f64 = 0.32;
 const BULK_CPU_SHARE: f64 = 0.52;
 
+/// The share of a `links` thread that the bulk links of f peers can take together, if they use none of the core.
+const BULK_READ_CPU_SHARE: f64 = 0.9;
+
 /// The CPU time that a link may use at once, for instance for its backlog after a pause.
 const CPU_BURST_US: usize = 250_000;
 
@@ -56,7 +59,7 @@ pub struct InboundLinks(Vec<Arc<InboundLink>>);
 
 pub struct InboundLink {
     context: Arc<Context>,
-    peer: NodeId,
+    pub peer: NodeId,
     channel: Channel,
     reverse_link: Arc<OutboundLink>,
     /// Holds one connection, so that the peer's newest connection replaces its previous one.
@@ -80,7 +83,8 @@ impl Delivery {
             from: self.link.peer,
             message: self.message,
         };
-        self.link.measure_cpu(|| handle_input(input));
+        let ((), cpu_time) = measure_cpu_time(|| handle_input(input));
+        self.link.charge_cpu(cpu_time);
     }
 }
 
@@ -139,7 +143,7 @@ impl InboundLinks {
 }
 
 impl InboundLink {
-    /// Must run on the core thread.
+    /// Must run on the thread that [`super::LinkThreads`] selects.
     pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
         let slot = self.connections.insert();
         // After an eviction, the connection that replaced this one reports the link's state.
@@ -170,7 +174,7 @@ impl InboundLink {
         let silence_timeout = compute_silence_timeout(SILENCE_TIMEOUT, connection.round_trip);
         let mut read_messages = pin!(self.read_messages(connection.reader, &silence));
         let metered_reads =
-            std::future::poll_fn(|waker| self.measure_cpu(|| read_messages.as_mut().poll(waker)));
+            std::future::poll_fn(|waker| self.measure_read(|| read_messages.as_mut().poll(waker)));
         tokio::select! {
                     result = metered_reads => result,
                     result = write_keep_alives(connection.writer) => result,
@@ -232,9 +236,12 @@ impl InboundLink {
         }
     }
 
-    fn measure_cpu<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (result, cpu_time) = measure_cpu_time(work);
-        self.charge_cpu(cpu_time);
+    fn measure_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        let (result, cpu_time) = measure_cpu_time(read);
+        self.charge_cpu(match self.channel {
+            Channel::Bulk => cpu_time.mul_f64(BULK_CPU_SHARE / BULK_READ_CPU_SHARE),
+            _ => cpu_time,
+        });
         result
     }
 

@@ -8,6 +8,7 @@ mod block_server;
 mod cpu_time;
 mod inbound;
 mod keep_alive;
+mod link_threads;
 mod outbound;
 mod send_queue;
 
@@ -16,6 +17,7 @@ use dimora_transport::Channel;
 pub use block_server::BlockServer;
 pub use inbound::{Delivery, InboundLinks};
 pub use keep_alive::compute_silence_timeout;
+pub use link_threads::LinkThreads;
 pub use outbound::OutboundLinks;
 
 fn get_channel_name(channel: Channel) -> &'static str {

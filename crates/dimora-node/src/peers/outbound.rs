@@ -8,13 +8,12 @@ use std::time::Duration;
 use dimora_consensus::{Envelope, Recipient};
 use dimora_transport::{Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter};
 use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, encode};
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer, compute_silence_timeout};
 use super::send_queue::SendQueue;
-use super::{PEER_CHANNELS, get_channel_name};
+use super::{LinkThreads, PEER_CHANNELS, get_channel_name};
 use crate::context::Context;
 
 const CONTROL_QUEUE_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
@@ -67,22 +66,12 @@ impl OutboundLinks {
         Self(links)
     }
 
-    /// Bulk connections are spread over runtimes of their own, since each batch is encrypted once per peer.
-    pub fn spawn_senders(
-        &self,
-        dialer: &Dialer,
-        control_runtime: &Handle,
-        bulk_runtimes: &[Handle],
-    ) {
+    pub fn spawn_senders(&self, dialer: &Dialer, threads: &LinkThreads) {
         if let Err(error) = dimora_transport::check_bbr_support() {
             tracing::warn!(%error, "cannot use BBR, so packet loss will limit the links; load the kernel module tcp_bbr");
         }
         for link in &self.0 {
-            let runtime = if link.channel == Channel::Bulk {
-                &bulk_runtimes[link.peer.index() % bulk_runtimes.len()]
-            } else {
-                control_runtime
-            };
+            let runtime = threads.select_runtime(link.peer, link.channel);
             runtime.spawn(link.clone().run(dialer.clone()));
         }
     }
