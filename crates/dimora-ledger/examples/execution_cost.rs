@@ -8,9 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_ledger::testing::TestCluster;
-use dimora_ledger::{
-    Ledger, LedgerStore, MAX_PENDING_COUNT, PageRecords, Posting, RecordLocation, TransferSource,
-};
+use dimora_ledger::{Ledger, LedgerStore, MAX_PENDING_COUNT, PageRecords, RecordLocation};
 use dimora_types::*;
 
 const BLOCK_COUNT: u32 = 100;
@@ -25,7 +23,7 @@ impl LedgerStore for EmptyStore {
     fn get_record(
         &mut self,
         _: &TransferKey,
-        _: Option<TransferSource>,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(None)
     }
@@ -37,6 +35,7 @@ impl LedgerStore for EmptyStore {
     fn get_permanent_record(
         &mut self,
         _: &TransferKey,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(None)
     }
@@ -45,10 +44,6 @@ impl LedgerStore for EmptyStore {
 
     fn read_id_page(&mut self, _: u64) -> Result<PageRecords, Infallible> {
         Ok(Vec::new())
-    }
-
-    fn append_posting(&mut self, posting: &Posting<'_>) {
-        black_box(posting);
     }
 
     fn put_evidence(&mut self, _: View, _: &Evidence) {}

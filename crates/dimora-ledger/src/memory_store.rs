@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use dimora_types::{
-    AccountEntry, BankId, Currency, Direction, Evidence, Timestamp, TransferKey, TransferRecord,
-    View,
+    AccountEntry, BankId, Currency, Evidence, Timestamp, TransferKey, TransferRecord, View,
 };
 
 use crate::id_log::{PageRecords, RecordLocation, decode_id_page};
-use crate::store::{LedgerStore, Posting, TransferSource};
+use crate::postings::BlockPostings;
+use crate::store::LedgerStore;
 
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore {
@@ -50,7 +50,7 @@ impl LedgerStore for MemoryStore {
     fn get_record(
         &mut self,
         key: &TransferKey,
-        _: Option<TransferSource>,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(self.records.get(key).copied())
     }
@@ -68,6 +68,7 @@ impl LedgerStore for MemoryStore {
     fn get_permanent_record(
         &mut self,
         key: &TransferKey,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(self.permanent_records.get(key).copied())
     }
@@ -85,14 +86,10 @@ impl LedgerStore for MemoryStore {
         Ok(self.pages.read_page(page_number))
     }
 
-    fn append_posting(&mut self, posting: &Posting<'_>) {
-        for direction in [Direction::Debit, Direction::Credit] {
-            if let Some((bank, entry)) = posting.to_entry(direction) {
-                self.entries
-                    .entry((bank, entry.currency))
-                    .or_default()
-                    .push(entry);
-            }
+    fn append_postings(&mut self, postings: &BlockPostings) {
+        for (bank, entry) in postings.list_entries() {
+            let entries = self.entries.entry((bank, entry.currency)).or_default();
+            entries.push(entry);
         }
     }
 

@@ -84,14 +84,9 @@ fn list_positions(bank: BankId, book: &Book) -> impl Iterator<Item = Position> {
         turnover: Some(turnover),
         uncovered: TransferTotal::default(),
     };
-    let accounts = book.accounts.iter().zip(&book.histories);
+    let accounts = book.accounts.iter().zip(&book.turnovers);
     let mut positions: BTreeMap<_, _> = accounts
-        .map(|(account, history)| {
-            (
-                account.currency,
-                create_position(*account, history.turnover),
-            )
-        })
+        .map(|(account, turnover)| (account.currency, create_position(*account, *turnover)))
         .collect();
     for shortfall in &book.shortfalls {
         let empty = create_position(AccountState::new(shortfall.currency), Turnover::default());

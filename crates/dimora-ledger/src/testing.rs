@@ -154,7 +154,7 @@ pub fn get_reservation_times(ledger: &Ledger, key: &TransferKey) -> Option<(Time
     let set = &ledger.books.pending;
     let pending = set.get(key)?;
     Some((
-        set.compute_reservation_time(pending),
-        set.compute_expiry(pending),
+        set.compute_reservation_time(&pending),
+        set.compute_expiry(&pending),
     ))
 }

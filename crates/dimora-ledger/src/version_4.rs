@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{BankId, Hasher, PublicKey, RetentionRule, RuleVersion, Timestamp};
+use dimora_types::{BankId, PublicKey, RetentionRule, RuleVersion, Timestamp, encode};
 
 use crate::calendar::Calendar;
 use crate::details_keys::DetailsKeys;
@@ -31,19 +31,16 @@ pub(crate) struct Version4State {
 }
 
 impl Version4State {
-    /// Adds the fields that [`crate::state_hash::StateParts`] does not name.
-    pub fn add_to_hash(&mut self, hasher: &mut Hasher) {
-        hasher
-            .add(&self.unguarded_until)
-            .add(
-                &self
-                    .unguarded_banks
-                    .compute_digest("dimora/unguarded-banks/1"),
-            )
-            .add(&self.retention_rule)
-            .add(&self.auditors.compute_digest("dimora/auditors/1"))
-            .add(&self.permanent.compute_digest())
-            .add(&self.details_keys.compute_digest());
+    /// Encodes the digests of the fields that [`crate::state_hash::StateParts`] does not name.
+    pub fn encode_digests(&mut self) -> Vec<u8> {
+        encode(&(
+            self.unguarded_until,
+            (self.unguarded_banks).compute_digest("dimora/unguarded-banks/1"),
+            &self.retention_rule,
+            self.auditors.compute_digest("dimora/auditors/1"),
+            self.permanent.compute_digest(),
+            self.details_keys.compute_digest(),
+        ))
     }
 }
 

@@ -27,24 +27,38 @@ struct WatchedBank {
     polled_at: Instant,
 }
 
+/// The counts that a block has changed, each with the channel of its bank.
+pub struct ChangedCounts(Vec<(watch::Sender<Option<EntryCounts>>, EntryCounts)>);
+
+impl ChangedCounts {
+    /// Must be called in the order of the blocks, once their entries can be read.
+    pub fn wake_polls(self) {
+        for (sender, counts) in self.0 {
+            sender.send_replace(Some(counts));
+        }
+    }
+}
+
 impl EntryWatch {
-    /// Must follow each executed block, once its entries can be read.
+    /// Must follow each applied block.
     pub fn record_block<'a>(
         &self,
         height: Height,
         get_accounts: impl Fn(BankId) -> &'a [AccountState],
-    ) {
+    ) -> ChangedCounts {
         let now = Instant::now();
+        let mut changes = Vec::new();
         self.0.lock().retain(|bank, watched| {
             let counts = (get_accounts(*bank).iter()).map(|it| (it.currency, it.entry_count));
             let is_unchanged = (watched.counts.borrow().as_ref())
                 .is_some_and(|old| old.counts.iter().copied().eq(counts.clone()));
             if !is_unchanged {
                 let counts = counts.collect();
-                (watched.counts).send_replace(Some(EntryCounts { counts, height }));
+                changes.push((watched.counts.clone(), EntryCounts { counts, height }));
             }
             now < watched.polled_at + IDLE_TIMEOUT
         });
+        ChangedCounts(changes)
     }
 
     /// Returns the counts once one exceeds that of `poll`, or after its wait. `None` means that no

@@ -165,9 +165,10 @@ impl Workload<'_> {
             .get_bank(payer)
             .context("unknown bank")?
             .public_key;
-        let request = UnsignedRequest::new(
+        let request = UnsignedRequest::with_nonce(
             Submitter::Bank(payer),
             key,
+            rand::random(),
             &Operation::Transfers(transfers),
         )?;
         Ok(Arc::new(request.with_signature(Signature([0; 64]))))
@@ -286,6 +287,7 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
             local_segment_count,
         });
     let mut maintenance = Maintenance::new(store.reader.clone(), retention.unwrap_or_default())?;
+    let (mut prepare_time, mut seal_time) = (Duration::ZERO, Duration::ZERO);
     let background_start = read_background_cpu_time()?;
     for _ in 0..transfer_count / (arguments.transfers_per_request * arguments.requests_per_block) {
         let block = workload.build_block()?;
@@ -305,7 +307,14 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
             maintenance.process_sealed_segments()?;
         }
         let start = Instant::now();
-        let executed = store.executor.execute(&block)?;
+        let mut preparation = store.executor.get_preparer().prepare_block(&block);
+        let prepared_at = Instant::now();
+        let result = store.executor.apply_block(&mut preparation)?;
+        let applied_at = Instant::now();
+        let executed = result.resolve();
+        prepare_time += prepared_at - start;
+        seal_time += applied_at.elapsed();
+        store.executor.finish_block()?;
         execution_times.push(start.elapsed());
         let is_expected =
             |result: &TransferResult| !result.is_duplicate && result.status.is_success();
@@ -319,6 +328,9 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
     let execution_ns = divide(execution_times.iter().sum());
     let background_ns = divide(read_background_cpu_time()? - background_start);
     println!("  per transfer: execution {execution_ns} ns, background CPU {background_ns} ns");
+    let (prepare_ns, seal_ns) = (divide(prepare_time), divide(seal_time));
+    let apply_ns = execution_ns - prepare_ns - seal_ns;
+    println!("  stages: prepare {prepare_ns} ns, apply {apply_ns} ns, seal {seal_ns} ns");
     print_latency("block execution", execution_times);
     print_latency("group commit", commit_times);
     if !arguments.skip_log && arguments.local_segment_count.is_none() {

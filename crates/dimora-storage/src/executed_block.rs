@@ -1,8 +1,8 @@
 //! The result of one block: its header, and the proof of each request's outcome.
 
-use dimora_ledger::Ledger;
 use dimora_types::{
-    Block, BlockHeader, Digest, MerkleTree, NodeId, Outcome, OutcomeProof, Submitter, hash_outcome,
+    Block, BlockHeader, Digest, MerkleTree, NodeId, Outcome, OutcomeProof, Submitter, Timestamp,
+    hash_outcome,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,8 +23,13 @@ pub struct ExecutedBlock {
 }
 
 impl ExecutedBlock {
-    /// `ledger` has just executed `block` with `outcomes`.
-    pub(crate) fn new(block: &Block, ledger: &Ledger, outcomes: Vec<Outcome>) -> Self {
+    /// `block` has reached ledger time `time` and `state_hash`, with `outcomes`.
+    pub(crate) fn new(
+        block: &Block,
+        time: Timestamp,
+        state_hash: Digest,
+        outcomes: Vec<Outcome>,
+    ) -> Self {
         let requests = block.batches.iter().flat_map(|batch| {
             batch
                 .requests()
@@ -46,9 +51,9 @@ impl ExecutedBlock {
         let tree = MerkleTree::build(leaves);
         let header = BlockHeader {
             height: block.height(),
-            time: ledger.time(),
+            time,
             chain_hash: block.proposal.digest(),
-            state_hash: ledger.state_hash(),
+            state_hash,
             outcome_root: tree.root(),
         };
         Self {

@@ -9,10 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use dimora_ledger::{ExtractBuilder, Ledger};
+use dimora_ledger::{Deferred, ExtractBuilder, Ledger};
 use dimora_types::{
-    BankId, Block, Height, IdLogKind, Outcome, SignedProposal, TransferId, TransferKey,
-    TransferRecord,
+    BankId, Block, Height, IdLogKind, SignedProposal, TransferId, TransferKey, TransferRecord,
 };
 
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
@@ -20,14 +19,23 @@ use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
 use crate::log::LogReader;
 use crate::outcomes::{BlockRecord, OutcomeLog};
-use crate::state::{FlushedLogs, SharedState, State, StateSource};
+use crate::state::{BlockPreparer, FlushedLogs, Preparation, SharedState, State, StateSource};
 use crate::worker::{JobHandle, Worker};
 
 /// Attempts to open an unusable checkpoint are this many times as far apart as they last.
 const REOPEN_DELAY_FACTOR: u32 = 10;
 
+/// A checkpoint that is due waits for the previous one. Execution waits too once this many intervals
+/// have passed, which bounds the memory when the disk is slow.
+const MAX_OVERDUE_FACTOR: u64 = 4;
+
+/// A checkpoint rewrites all pending transfers, so this many of them add an interval. It then writes
+/// no more bytes per operation than the log does.
+const INTERVAL_PENDING_COUNT: usize = 200_000;
+
 pub struct Executor {
     state: State,
+    preparer: BlockPreparer,
     /// Set while `state` is a placeholder for a checkpoint that is unusable.
     reopen_at: Option<Instant>,
     log: Arc<LogReader>,
@@ -52,6 +60,7 @@ impl Executor {
         Ok(Self {
             reopen_at,
             checkpoint_height: state.ledger.height(),
+            preparer: BlockPreparer::new(state.ids.get_probers()),
             state,
             log,
             headers: None,
@@ -123,14 +132,23 @@ impl Executor {
         Ok(executed)
     }
 
-    /// Optional: names the block after the next, so that its id lookups are prepared meanwhile.
-    pub fn announce_block(&mut self, block: &Arc<Block>) {
-        self.state.ids.announce_block(block);
+    /// Returns the first stage of execution, which may run on another thread and any number of blocks ahead.
+    pub fn get_preparer(&self) -> BlockPreparer {
+        self.preparer.clone()
     }
 
     /// The part of [`Self::execute`] for which a reply waits. [`Self::finish_block`] must follow.
     pub fn compute_result(&mut self, block: &Block) -> Result<ExecutedBlock> {
-        let parent_height = block.height().saturating_sub(1);
+        Ok(self.apply_block(&mut Preparation::new(block))?.resolve())
+    }
+
+    /// The serial stage of [`Self::compute_result`]. Another thread may resolve the result while later
+    /// blocks are applied.
+    pub fn apply_block(
+        &mut self,
+        preparation: &mut Preparation,
+    ) -> Result<Deferred<ExecutedBlock>> {
+        let parent_height = preparation.block().height().saturating_sub(1);
         self.run_step(|executor| {
             if executor.ledger().height() < parent_height
                 && parent_height <= executor.log.get_last_height()
@@ -138,7 +156,7 @@ impl Executor {
             {
                 return Ok(None);
             }
-            executor.execute_once(block).map(Some)
+            executor.apply_once(preparation).map(Some)
         })?
         .ok_or_else(|| StorageError::AwaitingRepair(self.ledger().height() + 1))
     }
@@ -161,7 +179,7 @@ impl Executor {
     }
 
     /// If `step` finds damage, returns to the checkpoint or to genesis and runs it again.
-    fn run_step<T>(&mut self, step: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+    fn run_step<T>(&mut self, mut step: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(StorageError::Stopped);
         }
@@ -176,6 +194,7 @@ impl Executor {
                 }
             };
         }
+        self.preparer.set_probers(self.state.ids.get_probers());
         self.has_failed = result.is_err();
         result
     }
@@ -193,6 +212,7 @@ impl Executor {
     }
 
     pub(crate) fn wait_for_background_work(&mut self) -> Result<()> {
+        self.ledger().seal_blocks();
         self.wait_for_checkpoint()?;
         self.state.wait_for_history()
     }
@@ -214,7 +234,7 @@ impl Executor {
                 }
                 result => result?,
             };
-            self.execute_once(&block)?;
+            self.apply_once(&mut Preparation::new(&block))?.resolve();
             self.maintain_state()?;
         }
         self.state.shared.damage.set_awaited_height(awaited_height);
@@ -234,20 +254,23 @@ impl Executor {
         Ok(self.reopen_at.is_none())
     }
 
-    fn execute_once(&mut self, block: &Block) -> Result<ExecutedBlock> {
+    fn apply_once(&mut self, preparation: &mut Preparation) -> Result<Deferred<ExecutedBlock>> {
         let previous_count = self.state.ids.active_record_count();
-        let outcomes = self.state.execute_block(block)?;
+        let headers = self.headers.clone();
+        let outcomes = self.outcomes.clone();
+        let executed = self
+            .state
+            .apply_block(preparation, move |block, executed, events| {
+                if let Some(headers) = headers {
+                    headers.insert(executed.header);
+                }
+                if let Some(outcomes) = outcomes {
+                    outcomes.insert_record(BlockRecord::new(block, executed, events));
+                }
+            })?;
         // Expiries and the compaction of the id log write records without a request.
         let record_count = self.state.ids.active_record_count() - previous_count;
-        self.transfers_since_checkpoint += count_operations(block, &outcomes).max(record_count);
-        let executed = ExecutedBlock::new(block, &self.state.ledger, outcomes);
-        if let Some(headers) = &self.headers {
-            headers.insert(executed.header);
-        }
-        if let Some(outcomes) = &self.outcomes {
-            let events = std::mem::take(&mut self.state.events);
-            outcomes.insert_record(BlockRecord::new(block, &executed, events));
-        }
+        self.transfers_since_checkpoint += preparation.operation_count.max(record_count);
         Ok(executed)
     }
 
@@ -262,31 +285,38 @@ impl Executor {
         let is_requested = self.reopen_at.is_none()
             && self.running_checkpoint.is_none()
             && self.source.shared.checkpoint.take_request();
-        if is_requested
-            || self.transfers_since_checkpoint >= self.source.options.checkpoint_transfer_count
-            || self.state.ledger.height() - self.checkpoint_height
-                >= self.source.options.checkpoint_block_count
-        {
+        let required_count = match self.running_checkpoint {
+            Some(_) => MAX_OVERDUE_FACTOR,
+            None => 1,
+        };
+        if is_requested || self.count_checkpoint_intervals() >= required_count {
             self.start_checkpoint()?;
         }
         Ok(())
     }
 
-    /// Waits for the previous checkpoint first, which bounds the memory when the disk is slow.
+    /// Returns the number of whole intervals since the last checkpoint began.
+    fn count_checkpoint_intervals(&self) -> u64 {
+        let (options, ledger) = (&self.source.options, self.ledger());
+        let size_factor = 1 + (ledger.count_pending_transfers() / INTERVAL_PENDING_COUNT) as u64;
+        let transfer_count = self.transfers_since_checkpoint / size_factor;
+        let block_count = ledger.height() - self.checkpoint_height;
+        (transfer_count / options.checkpoint_transfer_count.max(1))
+            .max(block_count / options.checkpoint_block_count.max(1))
+    }
+
     fn start_checkpoint(&mut self) -> Result<()> {
         self.wait_for_checkpoint()?;
         let job = self.state.start_checkpoint();
         let (headers, log) = (self.headers.clone(), self.log.clone());
         let outcomes = self.outcomes.clone();
         self.running_checkpoint = Some(self.checkpoint_worker.submit(move || {
-            // The headers and the outcomes come first, because no block up to the checkpoint is executed again.
-            if let Some(headers) = headers {
-                headers.save(Some(&log))?;
-            }
-            if let Some(outcomes) = outcomes {
-                outcomes.save_records()?;
-            }
-            job.write_files()
+            job.write_files(|| {
+                if let Some(headers) = headers {
+                    headers.save(Some(&log))?;
+                }
+                outcomes.map_or(Ok(()), |outcomes| outcomes.save_records())
+            })
         }));
         (self.checkpoint_height, self.transfers_since_checkpoint) = (self.state.ledger.height(), 0);
         Ok(())
@@ -304,6 +334,8 @@ impl Executor {
 
     fn discard_state(&mut self, damage: StorageError) -> Result<()> {
         tracing::warn!("an id index is damaged; building it again");
+        // The entries of the applied blocks must reach the history before those of the next state.
+        self.ledger().seal_blocks();
         self.state.ids.stop_merges();
         // The state is read from the directory next, so damage that the job has met does not matter.
         if let Some(handle) = self.running_checkpoint.take() {
@@ -347,16 +379,6 @@ fn ensure_state(
     }
     let delay = (start.elapsed() * REOPEN_DELAY_FACTOR).max(source.options.read_error_timeout);
     Ok((source.open_placeholder()?, Some(Instant::now() + delay)))
-}
-
-/// Counts each transfer and each resolution, and any other request as one.
-fn count_operations(block: &Block, outcomes: &[Outcome]) -> u64 {
-    let pairs = block.requests().zip(outcomes);
-    let counts = pairs.map(|(request, outcome)| match outcome {
-        Outcome::Transfers(results) => results.len(),
-        _ => request.transfer_count().max(1),
-    });
-    counts.sum::<usize>() as u64
 }
 
 impl Drop for Executor {

@@ -43,6 +43,7 @@ pub use backup::{
     create_backup, record_backup_time, restore_backup,
 };
 pub use copy::{CopyScope, LedgerCopy};
+pub use dimora_ledger::Deferred;
 pub use dimora_ledger::ID_PAGE_BYTES;
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
 pub use error::StorageError;
@@ -57,6 +58,7 @@ pub use options::StoreOptions;
 pub use outcomes::BlockRecord;
 pub use owner::Owner;
 pub use reader::{HistoryPage, Reader};
+pub use state::{BlockPreparer, Preparation};
 pub use store::Store;
 pub use verify::{
     LedgerReport, VerifyError, VerifyOptions, verify_ledger, verify_ledger_directory,

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use dimora_ledger::{Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource};
+use dimora_ledger::{Ledger, LedgerStore, PageRecords, RecordLocation};
 use dimora_types::{
     AdminAction, Batch, Block, ClusterFile, Directory, Evidence, NodeId, Operation, RequestList,
     Signed, SignedRequest, Submitter, TransferKey, TransferRecord, View,
@@ -87,7 +87,7 @@ impl LedgerStore for EmptyStore {
     fn get_record(
         &mut self,
         _: &TransferKey,
-        _: Option<TransferSource>,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(None)
     }
@@ -95,6 +95,7 @@ impl LedgerStore for EmptyStore {
     fn get_permanent_record(
         &mut self,
         _: &TransferKey,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(None)
     }
@@ -106,8 +107,6 @@ impl LedgerStore for EmptyStore {
     }
 
     fn put_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
-
-    fn append_posting(&mut self, _: &Posting<'_>) {}
 
     fn put_evidence(&mut self, _: View, _: &Evidence) {}
 }

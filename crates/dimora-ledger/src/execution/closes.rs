@@ -42,7 +42,8 @@ impl<S: LedgerStore> Execution<'_, S> {
             let location = state.permanent.append_close_record(&key, &record);
             self.store.put_permanent_record(key, record, location);
         }
-        (self.store).append_event(0, LedgerEvent::DayClose(state.calendar.open_day));
+        self.events
+            .push((0, LedgerEvent::DayClose(state.calendar.open_day)));
         state.calendar.get_mut().close_day(ledger.height, &bytes);
         ledger.books.reset_turnover();
     }

@@ -15,7 +15,7 @@ use dimora_types::{
 use super::Execution;
 use super::repeat_checks::rank_status;
 use crate::permanent::FOR_EVER;
-use crate::store::{LedgerStore, build_internal_record, derive_internal_key};
+use crate::store::{LedgerStore, build_internal_record};
 
 /// The status of a guard that only reservations have written on success, once all are released.
 const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
@@ -28,14 +28,14 @@ impl<S: LedgerStore> Execution<'_, S> {
         transfer: &Transfer,
     ) -> Result<Option<TransferResult>, S::Error> {
         for guard in transfer.repeat_checks.list_guards() {
-            let key = derive_guard_key(payer, guard);
+            let key = self.cursor.get_guard_key(payer, guard);
             let is_other = |stored: &TransferRecord| !has_value(stored, guard);
             let mut other = self.find_guard(&key, transfer)?.filter(is_other);
             if other.is_none()
                 && transfer.repeat_checks.is_undated
                 && guard.mode != GuardMode::OnSuccess
             {
-                other = self.store.get_permanent_record(&key)?.filter(is_other);
+                other = self.read_permanent_record(&key)?.filter(is_other);
             }
             if let Some(other) = other
                 && let Some(first_status) = other.status.as_outcome()
@@ -60,7 +60,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         for guard in
             guards.filter(|it| it.mode == GuardMode::AnyOutcome || record.status.is_success())
         {
-            let key = derive_guard_key(payer, guard);
+            let key = self.cursor.get_guard_key(payer, guard);
             let stored = self.find_guard(&key, transfer)?;
             if let Some(merged) = merge_guard(guard, record, stored) {
                 self.put_record(key, merged);
@@ -77,7 +77,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         record: &TransferRecord,
     ) -> Result<(), S::Error> {
         for guard in list_written_guards(transfer, record) {
-            let key = derive_guard_key(payer, guard);
+            let key = self.cursor.get_guard_key(payer, guard);
             if let Some(stored) = self.find_guard(&key, transfer)?
                 && stored.status == TransferStatus::Pending
                 && has_value(&stored, guard)
@@ -102,7 +102,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         key: &TransferKey,
         transfer: &Transfer,
     ) -> Result<Option<TransferRecord>, S::Error> {
-        let stored = self.find_record(key, None, transfer)?;
+        let stored = self.find_record(key, transfer)?;
         Ok(stored.filter(|stored| stored.status != VOID))
     }
 
@@ -119,8 +119,8 @@ impl<S: LedgerStore> Execution<'_, S> {
         };
         let guards = list_written_guards(transfer, &record);
         for guard in guards.filter(|guard| guard.mode == GuardMode::AnyOutcome) {
-            let key = derive_guard_key(payer, guard);
-            let stored = self.store.get_permanent_record(&key)?;
+            let key = self.cursor.get_guard_key(payer, guard);
+            let stored = self.read_permanent_record(&key)?;
             if let Some(merged) = merge_guard(guard, &record, stored) {
                 self.put_marker(payer, key, merged);
             }
@@ -182,8 +182,4 @@ fn rank_writer(record: &TransferRecord) -> (u8, Height) {
 
 fn has_value(stored: &TransferRecord, guard: &Guard) -> bool {
     stored.details.fingerprint == Fingerprint::Short(guard.value)
-}
-
-fn derive_guard_key(payer: BankId, guard: &Guard) -> TransferKey {
-    derive_internal_key("dimora/guard/1", &(payer, guard.key))
 }

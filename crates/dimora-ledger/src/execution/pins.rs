@@ -87,7 +87,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             return Ok(BoundState::Unpinned);
         };
         let key = derive_internal_key("dimora/pin/1", &(bank, currency, time));
-        if let Some(pin) = self.store.get_permanent_record(&key)? {
+        if let Some(pin) = self.read_permanent_record(&key)? {
             let bytes = pin.details.fingerprint.as_bytes();
             let count = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
             return Ok(BoundState::Pinned(count));

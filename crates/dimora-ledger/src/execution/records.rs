@@ -2,7 +2,7 @@
 //! rules here, so the moment at which a store drops it changes no outcome.
 
 use dimora_types::{
-    Fingerprint, PaymentDetails, RecordExtension, Timestamp, Transfer, TransferKey, TransferRecord,
+    PaymentDetails, RecordExtension, Timestamp, Transfer, TransferKey, TransferRecord,
     TransferStatus,
 };
 
@@ -16,10 +16,9 @@ impl<S: LedgerStore> Execution<'_, S> {
     pub(super) fn find_record(
         &mut self,
         key: &TransferKey,
-        source: Option<TransferSource>,
         transfer: &Transfer,
     ) -> Result<Option<TransferRecord>, S::Error> {
-        Ok(self.store.get_record(key, source)?.filter(|record| {
+        Ok(self.read_record(key)?.filter(|record| {
             let id_horizon = self.ledger.id_horizon();
             record.retain_until >= id_horizon
                 || (self.add_id_window(transfer.created_at) >= id_horizon
@@ -53,10 +52,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         status: TransferStatus,
         retain_until: Timestamp,
     ) -> TransferRecord {
-        let fingerprint = match self.get_item_tag(source.transfer_index) {
-            Some(tag) => Fingerprint::compute_tagged(transfer, tag),
-            None => Fingerprint::compute(transfer, self.ledger.version),
-        };
+        let fingerprint = self.cursor.get_fingerprint(source.transfer_index);
         TransferRecord {
             status,
             details: PaymentDetails::with_fingerprint(transfer, fingerprint),
@@ -103,8 +99,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         key: &TransferKey,
     ) -> Result<Option<TransferRecord>, S::Error> {
         Ok(self
-            .store
-            .get_record(key, None)?
+            .read_record(key)?
             .filter(|record| record.retain_until >= self.ledger.id_horizon()))
     }
 }

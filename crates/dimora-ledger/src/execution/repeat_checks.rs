@@ -51,7 +51,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         &mut self,
         key: &TransferKey,
     ) -> Result<Option<TransferRecord>, S::Error> {
-        let marker = self.store.get_permanent_record(key)?;
+        let marker = self.read_permanent_record(key)?;
         Ok(marker.map(convert_to_conflict))
     }
 
@@ -102,11 +102,10 @@ impl<S: LedgerStore> Execution<'_, S> {
         record: &TransferRecord,
         result: &TransferResult,
     ) -> Result<(), S::Error> {
-        if let Some(pending) = self.ledger.books.pending.get(&key) {
+        if let Some(mut pending) = self.ledger.books.pending.get(&key) {
             if !pending.transfer.repeat_checks.is_undated {
-                let mut pending = pending.clone();
                 pending.transfer.repeat_checks.is_undated = true;
-                self.ledger.books.pending.insert(key.payer, pending);
+                self.ledger.books.pending.insert(key.payer, &pending);
             }
             return Ok(());
         }

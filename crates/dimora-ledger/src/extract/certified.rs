@@ -8,13 +8,14 @@ use dimora_types::{
     Height, RuleVersion, Timestamp,
 };
 
-use super::{Header, TAG_ACCOUNTS, TAG_CLOSE, TAG_SNAPSHOT};
+use super::{TAG_ACCOUNTS, TAG_CLOSE, TAG_SNAPSHOT};
 use crate::books::Books;
 use crate::calendar::{Calendar, hash_positions};
 use crate::ledger::Ledger;
 use crate::positions::Positions;
+use crate::seal::Sealer;
 use crate::snapshot::{SnapshotError, build_format_error};
-use crate::state_hash::StateParts;
+use crate::state_hash::{PartDigests, StateParts};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExtractError {
@@ -43,7 +44,7 @@ pub struct CommandSummary {
 pub struct CertifiedExtract {
     bytes: Vec<u8>,
     certificate: BlockCertificate,
-    header: Header,
+    header: StateParts,
     closed_day: Option<Day>,
     positions: Positions,
 }
@@ -74,17 +75,16 @@ impl CertifiedExtract {
                     is_certified && ledger.version < RuleVersion::V4,
                     &certificate,
                 )?;
-                let header = ledger.build_extract_header();
+                let header = ledger.get_state_parts(PartDigests::default());
                 let mut positions = header.collect_positions(&ledger.books);
                 (positions.accounts.iter_mut()).for_each(|position| position.turnover = None);
                 (header, None, positions)
             }
             TAG_ACCOUNTS => {
-                let header = Header::read_certified(reader, &certificate, cluster)?;
-                let mut books = Books::default();
+                let header = StateParts::read_certified(reader, &certificate, cluster)?;
                 let bank_count = header.registry.directory.banks().len();
-                books.read_books(RuleVersion::V4, bank_count, reader)?;
-                let digest = books.compute_accounts_digest(RuleVersion::V4);
+                let (books, mut sealer) = Sealer::read_books(RuleVersion::V4, bank_count, reader)?;
+                let digest = sealer.compute_accounts_digest(RuleVersion::V4);
                 check_state(
                     digest == header.digests.accounts && reader.is_empty(),
                     &certificate,
@@ -93,7 +93,7 @@ impl CertifiedExtract {
                 (header, None, positions)
             }
             TAG_CLOSE => {
-                let header = Header::read_certified(reader, &certificate, cluster)?;
+                let header = StateParts::read_certified(reader, &certificate, cluster)?;
                 let day = Day::deserialize(reader)?;
                 let digest = header.calendar.closes.get(&day).map(|close| close.digest);
                 check_state(digest == Some(hash_positions(reader)), &certificate)?;
@@ -158,23 +158,14 @@ impl CertifiedExtract {
     }
 }
 
-impl Header {
+impl StateParts {
     fn read_certified(
         reader: &mut &[u8],
         certificate: &BlockCertificate,
         cluster: &ClusterFile,
     ) -> Result<Self, ExtractError> {
-        let mut header = Self::deserialize(reader)?;
-        let parts = StateParts {
-            height: header.height,
-            time: header.time,
-            registry: &mut header.registry,
-            calendar: &mut header.calendar,
-            command_blocks: &mut header.command_blocks,
-            debit_suspensions: &mut header.debit_suspensions,
-            digests: header.digests,
-        };
-        let state_hash = parts.compute_hash(cluster.cluster_id());
+        let header = Self::deserialize(reader)?;
+        let state_hash = header.compute_hash(cluster.cluster_id());
         check_state(state_hash == certificate.header.state_hash, certificate)?;
         Ok(header)
     }

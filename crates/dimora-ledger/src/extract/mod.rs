@@ -6,41 +6,26 @@
 //! | tag | what follows |
 //! |---|---|
 //! | 0 | a snapshot. The hash of rule versions 1 to 3 has no separate parts |
-//! | 1 | a [`Header`], and the books |
-//! | 2 | a [`Header`], a day, and the positions of its close. It discloses no later balance |
+//! | 1 | the [`StateParts`], and the books |
+//! | 2 | the [`StateParts`], a day, and the positions of its close. It discloses no later balance |
 
 mod certified;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Day, Height, RuleVersion, Timestamp, TransferKey, TransferRecord, encode};
+use dimora_types::{Day, Height, RuleVersion, TransferKey, TransferRecord, encode};
 
 pub use self::certified::{CertifiedExtract, CommandSummary, ExtractError, read_extract_height};
-use crate::calendar::Calendar;
 use crate::close_records::derive_close_key;
-use crate::hashed::Hashed;
 use crate::ledger::Ledger;
-use crate::registry::{CommandBlocks, DebitSuspensions, Registry};
-use crate::state_hash::PartDigests;
+use crate::state_hash::StateParts;
 
 const TAG_SNAPSHOT: u8 = 0;
 const TAG_ACCOUNTS: u8 = 1;
 const TAG_CLOSE: u8 = 2;
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Header {
-    height: Height,
-    time: Timestamp,
-    registry: Hashed<Registry>,
-    calendar: Hashed<Calendar>,
-    command_blocks: Hashed<CommandBlocks>,
-    debit_suspensions: Hashed<DebitSuspensions>,
-    digests: PartDigests,
-}
-
 /// An extract that may still lack records of the permanent log. They never change, so the caller can
 /// read them in slices between later blocks.
 pub struct ExtractBuilder {
-    header: Header,
+    header: StateParts,
     tag: u8,
     /// What follows the header and the day, as far as it has been read.
     body: Vec<u8>,
@@ -51,7 +36,7 @@ pub struct ExtractBuilder {
 impl Ledger {
     /// Starts an extract with the close of `day` if that has one, and otherwise with the current accounts.
     pub fn start_extract(&self, day: Option<Day>) -> ExtractBuilder {
-        let header = self.build_extract_header();
+        let header = self.get_state_parts(self.sealer.lock_value().part_digests);
         let close = day.and_then(|day| Some((day, header.calendar.closes.get(&day)?)));
         let close = close.map(|(day, close)| (day, close.byte_count as usize));
         let mut body = Vec::new();
@@ -59,8 +44,7 @@ impl Ledger {
             body = self.encode_snapshot();
             TAG_SNAPSHOT
         } else if close.is_none() {
-            (self.books.write_books(self.version, &mut body))
-                .expect("writing to a Vec cannot fail");
+            body = self.sealer.lock_value().encode_books(self.version);
             TAG_ACCOUNTS
         } else {
             TAG_CLOSE
@@ -70,18 +54,6 @@ impl Ledger {
             tag,
             body,
             close,
-        }
-    }
-
-    fn build_extract_header(&self) -> Header {
-        Header {
-            height: self.height,
-            time: self.time(),
-            registry: self.registry.clone(),
-            calendar: self.version_4.calendar.clone(),
-            command_blocks: self.version_4.command_blocks.clone(),
-            debit_suspensions: self.version_4.debit_suspensions.clone(),
-            digests: self.part_digests,
         }
     }
 }

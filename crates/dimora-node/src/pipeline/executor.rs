@@ -1,13 +1,18 @@
-//! The executor thread, which applies durable blocks to the ledger in order.
+//! The three threads that execute durable blocks, each of them in order.
+//!
+//! `prepare` computes fingerprints and probes the id indexes, `execute` changes the accounts, and `seal`
+//! computes the hashes of the header. A block can be in each of them at a time.
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use dimora_storage::{Executor, StorageError};
+use dimora_storage::{BlockPreparer, Deferred, ExecutedBlock, Executor, Preparation, StorageError};
 use dimora_types::Block;
+use tokio_util::sync::CancellationToken;
 
 use super::{CoreEvent, Inspector};
 use crate::context::Context;
+use crate::entry_watch::ChangedCounts;
 use crate::error::NodeError;
 use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
@@ -16,16 +21,26 @@ use crate::monitor::metrics::Metrics;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A thread waits once this many of its results wait for the next thread.
+const STAGE_QUEUE_LENGTH: usize = 4;
+
 /// The core stops acking and delivering while execution is behind, which bounds the queue.
-/// Dropping this handle writes a checkpoint and ends the thread.
+/// Dropping this handle writes a checkpoint and ends the threads.
 pub struct BlockQueue(Arc<mpsc::Sender<Job>>);
 
-pub(super) enum Job {
+/// `B` is the block as the receiving thread takes it.
+pub(super) enum Job<B = Arc<Block>> {
     /// A block, and the time at which it was queued.
-    Execute(Arc<Block>, Instant),
+    Execute(B, Instant),
     Inspect(Box<dyn FnOnce(&mut Executor) + Send>),
-    /// No other job has come for a while. A peer may wait for a checkpoint while the ledger is stalled.
-    Maintain,
+}
+
+struct AppliedBlock {
+    result: Deferred<ExecutedBlock>,
+    /// It is dropped on the last thread, so that the serial one frees nothing.
+    preparation: Box<Preparation>,
+    entry_counts: ChangedCounts,
+    started_at: Instant,
 }
 
 impl BlockQueue {
@@ -43,92 +58,144 @@ pub fn spawn_executor(
     threads: &mut Threads,
     context: &Arc<Context>,
     mut executor: Executor,
-    mut ledger_marker: Option<LedgerMarker>,
+    ledger_marker: Option<LedgerMarker>,
 ) -> Result<BlockQueue, NodeError> {
     let (sender, jobs) = mpsc::channel();
-    let context = context.clone();
-    let stop_signal = threads.stop_signal().clone();
-    let signal = stop_signal.clone();
+    let (prepared_sender, prepared_jobs) = mpsc::sync_channel(STAGE_QUEUE_LENGTH);
+    let (applied_sender, applied_blocks) = mpsc::sync_channel(STAGE_QUEUE_LENGTH);
+    let signal = threads.stop_signal().clone();
     executor.set_cancellation(move || signal.is_cancelled());
-    let mut execute_blocks = move || -> Result<(), NodeError> {
-        let metrics = &context.metrics;
-        context.command_inbox.record_ledger(&executor, Vec::new());
-        report_markers(metrics, &executor);
-        let mut next = None;
-        while let Some(job) = next.take().or_else(|| receive_job(&jobs)) {
-            let (block, queued_at) = match job {
-                Job::Execute(block, queued_at) => (block, queued_at),
-                Job::Maintain => {
-                    executor.finish_block()?;
-                    continue;
-                }
-                Job::Inspect(read) => {
-                    read(&mut executor);
-                    continue;
-                }
-            };
-            if let Some(marker) = ledger_marker.take() {
-                marker.write_file();
-            }
-            next = jobs.try_recv().ok();
-            if let Some(Job::Execute(next_block, _)) = &next {
-                executor.announce_block(next_block);
-            }
-            let start = Instant::now();
-            metrics
-                .queue_delays
-                .execution_ms
-                .set_usage((start - queued_at).as_millis() as usize);
-            let result = wait_for_repair(&stop_signal, || executor.compute_result(&block));
-            let Some(executed) = result? else { break };
-            metrics
-                .execution_seconds
-                .observe(start.elapsed().as_secs_f64());
-            metrics
-                .executed_requests
-                .inc_by(executed.outcomes.len() as u64);
-            metrics
-                .executed_transfers
-                .inc_by(block.transfer_count() as u64);
-            metrics.service.record_block(&executed);
-            report_markers(metrics, &executor);
 
-            // A new key is honoured before any receipt of this block reports the change.
-            let directory = executor.ledger().directory();
-            if !Arc::ptr_eq(directory, &context.directory.read())
-                && let Err(error) = context.update_directory(directory)
-            {
-                // The checkpoint lets the next start refuse the replaced key without a recovery.
-                executor.write_checkpoint()?;
-                return Err(error);
-            }
-            if *context.auditors.read() != *executor.ledger().auditors() {
-                *context.auditors.write() = executor.ledger().auditors().clone();
-            }
-            let rule = executor.ledger().get_retention_rule();
-            *context.pruning_permission.write() = rule.get_permission(context.node);
-            context.command_inbox.record_block(&executor, &block);
-            context.send_to_core(CoreEvent::Executed(executed));
-            executor.finish_block()?;
-            let ledger = executor.ledger();
-            (context.entry_watch).record_block(ledger.height(), |bank| ledger.get_accounts(bank));
-        }
-        Ok(executor.write_checkpoint()?)
+    let preparer = executor.get_preparer();
+    threads.spawn("prepare", move || {
+        prepare_blocks(&preparer, jobs, &prepared_sender);
+        Ok(())
+    })?;
+    let mut stage = SerialStage {
+        context: context.clone(),
+        stop_signal: threads.stop_signal().clone(),
+        executor,
+        ledger_marker,
+        applied_sender,
     };
-    threads.spawn("execute", move || match execute_blocks() {
+    threads.spawn("execute", move || match stage.run_jobs(prepared_jobs) {
         Err(NodeError::Storage(StorageError::Cancelled)) => Ok(()),
         result => result,
+    })?;
+    let context = context.clone();
+    threads.spawn("seal", move || {
+        for applied in applied_blocks {
+            seal_block(&context, applied);
+        }
+        Ok(())
     })?;
     Ok(BlockQueue(Arc::new(sender)))
 }
 
-/// Returns `None` once the queue is closed.
-fn receive_job(jobs: &mpsc::Receiver<Job>) -> Option<Job> {
-    match jobs.recv_timeout(IDLE_INTERVAL) {
-        Ok(job) => Some(job),
-        Err(mpsc::RecvTimeoutError::Timeout) => Some(Job::Maintain),
-        Err(mpsc::RecvTimeoutError::Disconnected) => None,
+fn prepare_blocks(
+    preparer: &BlockPreparer,
+    jobs: mpsc::Receiver<Job>,
+    sender: &mpsc::SyncSender<Job<Box<Preparation>>>,
+) {
+    for job in jobs {
+        let prepared = match job {
+            Job::Execute(block, queued_at) => {
+                Job::Execute(Box::new(preparer.prepare_block(&block)), queued_at)
+            }
+            Job::Inspect(read) => Job::Inspect(read),
+        };
+        if sender.send(prepared).is_err() {
+            return;
+        }
     }
+}
+
+struct SerialStage {
+    context: Arc<Context>,
+    stop_signal: CancellationToken,
+    executor: Executor,
+    ledger_marker: Option<LedgerMarker>,
+    applied_sender: mpsc::SyncSender<AppliedBlock>,
+}
+
+impl SerialStage {
+    fn run_jobs(&mut self, jobs: mpsc::Receiver<Job<Box<Preparation>>>) -> Result<(), NodeError> {
+        (self.context.command_inbox).record_ledger(&self.executor, Vec::new());
+        report_markers(&self.context.metrics, &self.executor);
+        loop {
+            match jobs.recv_timeout(IDLE_INTERVAL) {
+                Ok(Job::Execute(preparation, queued_at)) => {
+                    if !self.apply_block(preparation, queued_at)? {
+                        break;
+                    }
+                }
+                Ok(Job::Inspect(read)) => read(&mut self.executor),
+                // A peer may wait for a checkpoint while the ledger is stalled.
+                Err(mpsc::RecvTimeoutError::Timeout) => self.executor.finish_block()?,
+                Err(mpsc::RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        Ok(self.executor.write_checkpoint()?)
+    }
+
+    /// Returns false if the node stops while the block waits for a repair.
+    fn apply_block(
+        &mut self,
+        mut preparation: Box<Preparation>,
+        queued_at: Instant,
+    ) -> Result<bool, NodeError> {
+        let (context, executor) = (&self.context, &mut self.executor);
+        if let Some(marker) = self.ledger_marker.take() {
+            marker.write_file();
+        }
+        let started_at = Instant::now();
+        let delay_ms = (started_at - queued_at).as_millis() as usize;
+        (context.metrics.queue_delays.execution_ms).set_usage(delay_ms);
+        let result = wait_for_repair(&self.stop_signal, || executor.apply_block(&mut preparation));
+        let Some(result) = result? else {
+            return Ok(false);
+        };
+        report_markers(&context.metrics, executor);
+
+        // A new key is honoured before any receipt of this block reports the change.
+        let directory = executor.ledger().directory();
+        if !Arc::ptr_eq(directory, &context.directory.read())
+            && let Err(error) = context.update_directory(directory)
+        {
+            // The checkpoint lets the next start refuse the replaced key without a recovery.
+            executor.write_checkpoint()?;
+            return Err(error);
+        }
+        if *context.auditors.read() != *executor.ledger().auditors() {
+            *context.auditors.write() = executor.ledger().auditors().clone();
+        }
+        let rule = executor.ledger().get_retention_rule();
+        *context.pruning_permission.write() = rule.get_permission(context.node);
+        (context.command_inbox).record_block(executor, preparation.block());
+        let ledger = executor.ledger();
+        let entry_counts =
+            (context.entry_watch).record_block(ledger.height(), |bank| ledger.get_accounts(bank));
+        // The last thread has ended only if the node is stopping.
+        let _ = self.applied_sender.send(AppliedBlock {
+            result,
+            preparation,
+            entry_counts,
+            started_at,
+        });
+        executor.finish_block()?;
+        Ok(true)
+    }
+}
+
+fn seal_block(context: &Context, applied: AppliedBlock) {
+    let (executed, metrics) = (applied.result.resolve(), &context.metrics);
+    let transfer_count = applied.preparation.block().transfer_count();
+    (metrics.execution_seconds).observe(applied.started_at.elapsed().as_secs_f64());
+    (metrics.executed_requests).inc_by(executed.outcomes.len() as u64);
+    metrics.executed_transfers.inc_by(transfer_count as u64);
+    metrics.service.record_block(&executed);
+    context.send_to_core(CoreEvent::Executed(executed));
+    applied.entry_counts.wake_polls();
 }
 
 fn report_markers(metrics: &Metrics, executor: &Executor) {

@@ -3,6 +3,7 @@
 //! A file is written under a temporary name and renamed once it is durable, so a file that has
 //! its final name and an invalid beginning is damaged, never torn.
 
+mod value_writer;
 mod values;
 
 use std::sync::Arc;

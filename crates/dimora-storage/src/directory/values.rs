@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::encode;
 
 use super::DataDirectory;
+use super::value_writer::write_value_record;
 use crate::error::Result;
 use crate::layout::COPY_SUFFIX;
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RecordFile, RecordKind};
@@ -20,9 +21,7 @@ impl DataDirectory {
         file: &RecordFile,
         value: &T,
     ) -> Result<()> {
-        let mut buffer = Vec::new();
-        file.encode_record(&mut buffer, FILE_HEADER_BYTES, RecordKind::Value, value);
-        file.write_at(FILE_HEADER_BYTES, &buffer)?;
+        write_value_record(file, value)?;
         self.publish_file(file)
     }
 

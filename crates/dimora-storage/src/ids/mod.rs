@@ -10,7 +10,6 @@
 mod checkpoint;
 mod entry;
 mod greatest_ids;
-mod lookahead;
 mod memtable;
 mod merge;
 mod open;
@@ -24,18 +23,17 @@ mod view;
 use std::sync::Arc;
 
 pub(crate) use checkpoint::{FlushedIds, IdCheckpoint, IdFlush};
-use dimora_ledger::{PageRecords, RecordLocation, TransferSource};
-use dimora_types::{Block, TransferKey, TransferRecord};
+use dimora_ledger::{PageRecords, RecordLocation};
+use dimora_types::{TransferKey, TransferRecord};
 pub(crate) use entry::encode_id_key;
 use entry::{IdEntry, IdHash};
 pub(crate) use greatest_ids::GreatestIds;
-use lookahead::Lookahead;
 use memtable::Memtable;
 use merge::{IdEntryFormat, SweepPolicy, is_recent};
 pub(crate) use open::get_id_log;
 pub(crate) use page_file::{PageFile, PageFileId};
 use page_store::PageStore;
-use prepared::PreparedBlock;
+pub(crate) use prepared::{IdProber, ProbedKeys};
 use view::IdView;
 
 use crate::error::Result;
@@ -63,24 +61,26 @@ pub(crate) struct IdIndex {
     /// Set if opening has built runs, which no checkpoint lists yet.
     is_rebuilt: bool,
     greatest_ids: GreatestIds,
-    prepared: PreparedBlock,
-    lookahead: Lookahead,
+    /// Those of the current block.
+    probed: ProbedKeys,
+    /// See [`IdProber`].
+    origin: Arc<()>,
     /// The key of the last lookup, which is usually the next to be written.
     last_lookup: Option<(TransferKey, IdHash)>,
 }
 
 impl IdIndex {
-    /// `source` is the position of `key` in the prepared block, if it is there.
+    /// `key_index` is that of `key` in the keys of [`Self::begin_block`], if it is there.
     #[inline]
     pub fn get_record(
         &mut self,
         key: &TransferKey,
-        source: Option<TransferSource>,
+        key_index: Option<u32>,
     ) -> Result<Option<TransferRecord>> {
         let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
-        let prepared = source.and_then(|it| self.prepared.get_lookup(it, key, memtables.clone()));
+        let probe = key_index.map(|index| self.probed.get_probe(index as usize, memtables.clone()));
         let (hash, may_be_in_runs) =
-            prepared.unwrap_or_else(|| (IdHash::compute(&self.hasher, key), true));
+            probe.unwrap_or_else(|| (IdHash::compute(&self.hasher, key), true));
         self.last_lookup = Some((*key, hash));
         if self.greatest_ids.is_exceeded_by(key) {
             return Ok(None);
@@ -102,14 +102,17 @@ impl IdIndex {
         search_pages(&mut self.pages, &self.hasher, page_numbers, key)
     }
 
-    /// Optional: names the block after the next, so that its lookups are prepared meanwhile.
-    pub fn announce_block(&mut self, block: &Arc<Block>) {
-        self.lookahead.announce_block(block, &self.view);
+    pub fn get_prober(&self) -> IdProber {
+        IdProber {
+            view: self.view.clone(),
+            origin: self.origin.clone(),
+        }
     }
 
-    /// Must precede the lookups of `block` that have a source.
-    pub fn prepare_block(&mut self, block: &Block) -> Result<()> {
-        self.prepared = self.lookahead.prepare_block(block, &self.view)?;
+    /// Must precede the lookups that name an index into `keys`. `probed` is the result of any prober
+    /// for `keys`.
+    pub fn begin_block(&mut self, keys: &[TransferKey], probed: Option<ProbedKeys>) -> Result<()> {
+        self.probed = self.get_prober().update_probes(keys, probed)?;
         Ok(())
     }
 

@@ -6,11 +6,10 @@ use dimora_ledger::{IdLog, Ledger};
 use dimora_types::IdLogKind;
 
 use super::entry::IdHash;
-use super::lookahead::Lookahead;
 use super::memtable::Memtable;
 use super::merge::SweepPolicy;
 use super::page_store::{PageStore, decode_keys};
-use super::prepared::PreparedBlock;
+use super::prepared::ProbedKeys;
 use super::rebuild::Rebuild;
 use super::view::IdView;
 use super::{IdCheckpoint, IdIndex};
@@ -74,8 +73,8 @@ impl IdIndex {
             view: Arc::new(view),
             is_rebuilt,
             greatest_ids: checkpoint.greatest_ids,
-            prepared: PreparedBlock::default(),
-            lookahead: Lookahead::start(context.uses_threads)?,
+            probed: ProbedKeys::default(),
+            origin: Arc::default(),
             last_lookup: None,
         };
         for file in index.pages.files().to_vec() {

@@ -1,11 +1,12 @@
-//! The hashes and filter results of a block's transfers, computed ahead of their execution so
-//! that cache misses and disk reads overlap.
+//! The hashes and filter results of the keys that a block will look up, computed ahead of its execution
+//! so that cache misses and disk reads overlap.
 //!
 //! A result states the cover of its view. Every entry that is flushed later is in a run with a greater
 //! `retain_until`, whatever merges follow, so only those runs are tested again.
 
-use dimora_ledger::TransferSource;
-use dimora_types::{Block, TransferKey};
+use std::sync::Arc;
+
+use dimora_types::TransferKey;
 
 use super::entry::IdHash;
 use super::memtable::Memtable;
@@ -15,81 +16,83 @@ use crate::error::Result;
 /// Memtable slots are loaded in groups, because those of a whole block may exceed the cache.
 const PREFETCH_COUNT: usize = 64;
 
-struct PreparedLookup {
-    key: TransferKey,
+/// Probes the runs that an index had at one moment, on any thread.
+#[derive(Clone)]
+pub(crate) struct IdProber {
+    pub(super) view: Arc<IdView>,
+    /// Its address identifies the index.
+    pub(super) origin: Arc<()>,
+}
+
+struct Probe {
     hash: IdHash,
     may_be_in_runs: bool,
 }
 
 #[derive(Default)]
-pub(super) struct PreparedBlock {
-    lookups: Vec<PreparedLookup>,
-    /// For each request, the index of its first lookup.
-    request_offsets: Vec<usize>,
+pub(crate) struct ProbedKeys {
+    /// One per key.
+    probes: Vec<Probe>,
     prefetched_count: usize,
-    /// The greatest among the views that `lookups` were matched with.
+    /// The greatest among the views that `probes` were matched with.
     cover: Option<u64>,
+    origin: Arc<()>,
 }
 
-impl PreparedBlock {
-    pub fn new(block: &Block, view: &IdView) -> Result<Self> {
-        let mut lookups = Vec::with_capacity(block.transfer_count());
-        let mut request_offsets = Vec::with_capacity(block.request_count());
-        for request in block.requests() {
-            request_offsets.push(lookups.len());
-            let Some(payer) = request.submitter().as_bank() else {
-                continue;
-            };
-            lookups.extend(request.transfer_ids().map(|id| {
-                let key = TransferKey { payer, id };
-                PreparedLookup {
-                    key,
-                    hash: IdHash::compute(&view.hasher, &key),
-                    may_be_in_runs: false,
-                }
-            }));
-        }
-        let mut prepared = Self {
-            lookups,
-            request_offsets,
-            ..Self::default()
+impl IdProber {
+    pub fn probe_keys(&self, keys: &[TransferKey]) -> Result<ProbedKeys> {
+        let probes = keys.iter().map(|key| Probe {
+            hash: IdHash::compute(&self.view.hasher, key),
+            may_be_in_runs: false,
+        });
+        let probed = ProbedKeys {
+            probes: probes.collect(),
+            prefetched_count: 0,
+            cover: None,
+            origin: self.origin.clone(),
         };
-        prepared.match_newer_runs(view)?;
-        Ok(prepared)
+        self.update_probes(keys, Some(probed))
     }
 
-    /// Makes the results valid for `view`.
-    pub fn match_newer_runs(&mut self, view: &IdView) -> Result<()> {
-        if self.cover >= view.cover {
-            return Ok(());
+    /// Returns results for `keys` that are valid for this view. `probed` are earlier ones for them.
+    pub(super) fn update_probes(
+        &self,
+        keys: &[TransferKey],
+        probed: Option<ProbedKeys>,
+    ) -> Result<ProbedKeys> {
+        let Some(mut probed) = probed.filter(|it| Arc::ptr_eq(&it.origin, &self.origin)) else {
+            return self.probe_keys(keys);
+        };
+        if probed.cover >= self.view.cover {
+            return Ok(probed);
         }
-        let is_open = |it: &&mut PreparedLookup| !it.may_be_in_runs && view.may_have_key(&it.key);
-        let selected: Vec<_> = self.lookups.iter_mut().filter(is_open).collect();
-        let hashes: Vec<_> = selected.iter().map(|lookup| lookup.hash).collect();
-        let matches = view.match_hashes(&hashes, self.cover)?;
-        for (lookup, is_match) in selected.into_iter().zip(matches) {
-            lookup.may_be_in_runs = is_match;
+        let open_probes = (probed.probes.iter_mut().zip(keys))
+            .filter(|(probe, key)| !probe.may_be_in_runs && self.view.may_have_key(key));
+        let selected: Vec<_> = open_probes.map(|(probe, _)| probe).collect();
+        let hashes: Vec<_> = selected.iter().map(|probe| probe.hash).collect();
+        let matches = self.view.match_hashes(&hashes, probed.cover)?;
+        for (probe, is_match) in selected.into_iter().zip(matches) {
+            probe.may_be_in_runs = is_match;
         }
-        self.cover = view.cover;
-        Ok(())
+        probed.cover = self.view.cover;
+        Ok(probed)
     }
+}
 
-    /// Returns the hash of `key` and whether a run may hold it, if `key` is at `source`.
+impl ProbedKeys {
+    /// Returns the hash of the key at `index`, and whether a run may hold it.
     #[inline]
-    pub fn get_lookup<'a>(
+    pub(super) fn get_probe<'a>(
         &mut self,
-        source: TransferSource,
-        key: &TransferKey,
+        index: usize,
         memtables: impl Iterator<Item = &'a Memtable>,
-    ) -> Option<(IdHash, bool)> {
-        let offset = self.request_offsets.get(source.request_index as usize)?;
-        let index = offset + usize::from(source.transfer_index);
-        let lookup = self.lookups.get(index).filter(|it| it.key == *key)?;
+    ) -> (IdHash, bool) {
         if index >= self.prefetched_count {
-            self.prefetched_count = self.lookups.len().min(index + PREFETCH_COUNT);
-            let group = &self.lookups[index..self.prefetched_count];
+            self.prefetched_count = self.probes.len().min(index + PREFETCH_COUNT);
+            let group = &self.probes[index..self.prefetched_count];
             memtables.for_each(|table| table.prefetch_slots(group.iter().map(|it| it.hash)));
         }
-        Some((lookup.hash, lookup.may_be_in_runs))
+        let probe = &self.probes[index];
+        (probe.hash, probe.may_be_in_runs)
     }
 }

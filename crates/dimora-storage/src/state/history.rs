@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshSerialize;
-use dimora_ledger::Ledger;
-use dimora_types::{BankId, Currency, Height};
+use dimora_ledger::{BlockPostings, Ledger};
+use dimora_types::{BankId, Currency, Direction, Height};
+use parking_lot::Mutex;
 
 use super::history_checkpoint::HistoryCheckpoint;
-use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT};
-use super::history_queue::{HistoryQueue, QueuedEntry};
+use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, EntryContent};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
 use crate::index::{Index, IndexContext, IndexFlush, IndexPolicy, Key, KeyHasher, Lookup, Run};
@@ -23,6 +23,12 @@ const POLICY: IndexPolicy = IndexPolicy {
     max_merged_span: u64::MAX,
     tolerates_loss: true,
 };
+
+/// The postings that execution has produced and the history has not yet taken in, oldest first.
+///
+/// They are applied in groups and on another thread. A small block would touch each account once,
+/// with a cold cache.
+pub(super) type HistoryQueue = Arc<Mutex<Vec<BlockPostings>>>;
 
 pub(crate) struct History {
     /// An entry's `retain_until` is the height of the chunk's last block.
@@ -199,37 +205,36 @@ impl History {
     /// Must precede every read of the tails or the index.
     pub fn apply_queue(&mut self) {
         let blocks = std::mem::take(&mut *self.queue.lock());
-        blocks.iter().flatten().for_each(|it| self.apply_entry(it));
+        blocks.iter().for_each(|it| self.apply_postings(it));
     }
 
-    #[inline]
-    fn apply_entry(&mut self, entry: &QueuedEntry) {
-        match entry {
-            QueuedEntry::StartHash {
-                bank,
-                currency,
-                sequence,
-                hash,
-            } => {
-                let tail = ensure_tail(&mut self.tails, *bank, *currency);
-                if tail.entry_count + 1 == *sequence && tail.bytes.is_empty() {
-                    tail.append_start_hash(hash);
-                }
-            }
-            QueuedEntry::Whole(bank, entry) => {
-                let append = |tail: &mut AccountTail| tail.append_whole_entry(entry);
-                self.update_tail(*bank, entry.currency, entry.sequence, entry.height, append);
-            }
-            QueuedEntry::Pointer {
-                bank,
-                currency,
-                sequence,
-                content,
-                source,
-            } => {
-                let append =
-                    |tail: &mut AccountTail| tail.append_pointer(*sequence, content, *source);
-                self.update_tail(*bank, *currency, *sequence, content.height, append);
+    fn apply_postings(&mut self, postings: &BlockPostings) {
+        let (height, time) = (postings.height, postings.time);
+        let mut start_hashes = postings.start_hashes.iter();
+        for posting in postings.list_rows() {
+            for direction in [Direction::Debit, Direction::Credit] {
+                let Some(side) = posting.get_side(direction) else {
+                    continue;
+                };
+                let starts_chunk = (side.sequence - 1).is_multiple_of(CHUNK_ENTRY_COUNT);
+                let start_hash = starts_chunk.then(|| start_hashes.next()).flatten();
+                self.update_tail(side.bank, posting.currency, side.sequence, height, |tail| {
+                    if let Some(hash) = start_hash {
+                        tail.append_start_hash(hash);
+                    }
+                    if let Some(source) = posting.source {
+                        let content = EntryContent {
+                            kind: posting.kind,
+                            direction,
+                            height,
+                            time,
+                            balance: side.balance,
+                        };
+                        tail.append_pointer(side.sequence, &content, source);
+                    } else if let Some((_, entry)) = postings.build_entry(posting, direction) {
+                        tail.append_whole_entry(&entry);
+                    }
+                });
             }
         }
     }

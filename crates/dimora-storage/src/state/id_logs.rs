@@ -1,18 +1,16 @@
 //! The id log and the permanent log, which storage treats alike: each has page files and an index.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::Ledger;
-use dimora_types::{Block, IdLogKind};
+use dimora_types::IdLogKind;
 
 use crate::error::Result;
-use crate::ids::{FlushedIds, IdCheckpoint, IdFlush, IdIndex, PageFile, get_id_log};
+use crate::ids::{FlushedIds, IdCheckpoint, IdFlush, IdIndex, IdProber, PageFile, get_id_log};
 use crate::index::IndexContext;
 use crate::options::StoreOptions;
 
 /// One value for each [`IdLogKind`].
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PerLog<T> {
     pub window: T,
     pub permanent: T,
@@ -57,9 +55,11 @@ impl PerLog<IdIndex> {
         })
     }
 
-    /// Only the id log prepares lookups, so that a dated transfer costs nothing in the permanent log.
-    pub fn announce_block(&mut self, block: &Arc<Block>) {
-        self.window.announce_block(block);
+    pub fn get_probers(&self) -> PerLog<IdProber> {
+        PerLog {
+            window: self.window.get_prober(),
+            permanent: self.permanent.get_prober(),
+        }
     }
 
     /// The number of records that are in no run yet. Only a checkpoint lowers it.

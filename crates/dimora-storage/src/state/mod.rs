@@ -9,36 +9,37 @@ mod history_check;
 mod history_checkpoint;
 mod history_chunk;
 mod history_gaps;
-mod history_queue;
 mod history_recovery;
 mod history_store;
 mod id_logs;
 mod migration;
+mod preparer;
 mod restore;
 mod retention_state;
 mod shared;
 mod stored;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 pub(crate) use checkpoint::{Checkpoint, CheckpointJob};
 use dimora_ledger::{
-    ExecuteError, Ledger, LedgerStore, PageRecords, Posting, RecordLocation, TransferSource,
+    BlockResults, Deferred, ExecuteError, Ledger, LedgerStore, PageRecords, RecordLocation,
 };
 use dimora_types::{
-    Block, Evidence, LedgerEvent, Outcome, SignedProposal, TimeFalls, TransferKey, TransferRecord,
+    Block, Digest, Evidence, LedgerEvent, SignedProposal, TimeFalls, TransferKey, TransferRecord,
     View,
 };
 pub(crate) use entry_resolver::EntryResolver;
 pub(crate) use evidence::read_evidence_file;
+use history::HistoryQueue;
 pub(crate) use history_check::import_history;
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, ChunkEntry, decode_chunk};
 pub(crate) use history_gaps::{bound_dropped_entries, find_stored_height};
-use history_queue::{HistoryQueue, QueuedEntry};
 pub(crate) use history_recovery::{bound_history_loss, check_absent_entries};
 pub(crate) use id_logs::FlushedLogs;
 use id_logs::PerLog;
+pub use preparer::{BlockPreparer, Preparation};
 pub(crate) use restore::StateSource;
 pub(crate) use shared::SharedState;
 pub(crate) use stored::{
@@ -47,6 +48,7 @@ pub(crate) use stored::{
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError};
+use crate::executed_block::ExecutedBlock;
 use crate::ids::IdIndex;
 use crate::index::IndexContext;
 use crate::worker::{JobHandle, Worker};
@@ -59,12 +61,10 @@ pub(crate) struct State {
     pub last_proposal: Option<Arc<SignedProposal>>,
     pub shared: Arc<SharedState>,
     pub ids: PerLog<IdIndex>,
-    /// Those of the last executed block.
-    pub events: Vec<(u32, LedgerEvent)>,
     context: IndexContext,
     history_queue: HistoryQueue,
     /// The entries that have been queued since `history_job` started.
-    new_entry_count: usize,
+    new_entry_count: Arc<AtomicUsize>,
     history_job: Option<JobHandle<()>>,
     history_worker: Worker,
     /// The copy in `shared`, whose lock a block takes only if they have changed.
@@ -74,8 +74,6 @@ pub(crate) struct State {
 struct StateAccess<'a> {
     ids: &'a mut PerLog<IdIndex>,
     shared: &'a SharedState,
-    entries: Vec<QueuedEntry>,
-    events: &'a mut Vec<(u32, LedgerEvent)>,
 }
 
 impl State {
@@ -109,8 +107,7 @@ impl State {
             ledger,
             last_proposal: checkpoint.last_proposal,
             history_queue: shared.history.lock_entries().queue.clone(),
-            new_entry_count: 0,
-            events: Vec::new(),
+            new_entry_count: Arc::default(),
             history_job: None,
             history_worker: Worker::start("storage-history", options.uses_threads)?,
             shared: shared.clone(),
@@ -118,39 +115,57 @@ impl State {
         })
     }
 
-    /// After an error the state must be discarded.
-    pub fn execute_block(&mut self, block: &Block) -> Result<Vec<Outcome>> {
-        self.ids.window.prepare_block(block)?;
-        self.events.clear();
+    /// After an error the state must be discarded. `record_result` runs when the block is sealed.
+    pub fn apply_block(
+        &mut self,
+        preparation: &mut Preparation,
+        record_result: impl FnOnce(&Block, &ExecutedBlock, Vec<(u32, LedgerEvent)>) + Send + 'static,
+    ) -> Result<Deferred<ExecutedBlock>> {
+        let Preparation {
+            block,
+            prepared,
+            probes,
+            ..
+        } = preparation;
+        (self.ids.window).begin_block(&prepared.keys, probes.window.take())?;
+        (self.ids.permanent).begin_block(&prepared.permanent_keys, probes.permanent.take())?;
+        let sealed_block = block.clone();
+        let history_queue = self.history_queue.clone();
+        let new_entry_count = self.new_entry_count.clone();
+        let finish = move |results: BlockResults, state_hash: Digest| {
+            let BlockResults {
+                outcomes,
+                postings,
+                events,
+            } = results;
+            let executed = ExecutedBlock::new(&sealed_block, postings.time, state_hash, outcomes);
+            let posting_count = postings.list_rows().len();
+            if posting_count > 0 {
+                history_queue.lock().push(postings);
+                new_entry_count.fetch_add(2 * posting_count, Ordering::Relaxed);
+            }
+            record_result(&sealed_block, &executed, events);
+            executed
+        };
         let mut access = StateAccess {
-            events: &mut self.events,
             ids: &mut self.ids,
             shared: &self.shared,
-            entries: Vec::with_capacity(2 * block.transfer_count()),
         };
-        let outcomes =
-            self.ledger
-                .execute_block(&mut access, block)
-                .map_err(|error| match error {
-                    ExecuteError::Store(error) => error,
-                    ExecuteError::WrongHeight { actual, expected } => {
-                        StorageError::NonConsecutiveBlock {
-                            height: actual,
-                            last_height: expected - 1,
-                        }
-                    }
-                })?;
-        if !access.entries.is_empty() {
-            self.new_entry_count += access.entries.len();
-            self.history_queue.lock().push(access.entries);
-        }
+        let result = (self.ledger).apply_block(&mut access, block, prepared, finish);
+        let executed = result.map_err(|error| match error {
+            ExecuteError::Store(error) => error,
+            ExecuteError::WrongHeight { actual, expected } => StorageError::NonConsecutiveBlock {
+                height: actual,
+                last_height: expected - 1,
+            },
+        })?;
         let time_falls = self.ledger.time_falls();
         if time_falls != self.time_falls {
             self.shared.history.set_time_falls(time_falls.clone());
             self.time_falls = time_falls;
         }
         self.last_proposal = Some(block.proposal.clone());
-        Ok(outcomes)
+        Ok(executed)
     }
 
     /// Captures the state, and drops the runs that have expired.
@@ -158,10 +173,9 @@ impl State {
         let ids = self.ids.start_flush(&self.ledger);
         CheckpointJob {
             directory: self.context.directory.clone(),
-            checkpoint: Checkpoint {
-                next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
-                ..Checkpoint::new(self.last_proposal.clone(), &self.ledger)
-            },
+            last_proposal: self.last_proposal.clone(),
+            snapshot: self.ledger.capture_snapshot(),
+            next_run_number: self.context.next_run_number.load(Ordering::Relaxed),
             ids,
             shared: self.shared.clone(),
         }
@@ -170,7 +184,7 @@ impl State {
     pub fn finish_checkpoint(&mut self, flushed: FlushedLogs) {
         self.ids.finish_flush(flushed);
         // A merge may be due now.
-        self.new_entry_count = DUE_HISTORY_ENTRY_COUNT;
+        (self.new_entry_count).store(DUE_HISTORY_ENTRY_COUNT, Ordering::Relaxed);
     }
 
     pub fn maintain_indexes(&mut self) -> Result<()> {
@@ -180,9 +194,11 @@ impl State {
         {
             self.history_job = None;
         }
-        if self.history_job.is_none() && self.new_entry_count >= DUE_HISTORY_ENTRY_COUNT {
+        if self.history_job.is_none()
+            && self.new_entry_count.load(Ordering::Relaxed) >= DUE_HISTORY_ENTRY_COUNT
+        {
             let shared = self.shared.clone();
-            self.new_entry_count = 0;
+            self.new_entry_count.store(0, Ordering::Relaxed);
             self.history_job = Some(self.history_worker.submit(move || {
                 let mut history = shared.history.lock_entries();
                 history.apply_queue();
@@ -205,9 +221,9 @@ impl LedgerStore for StateAccess<'_> {
     fn get_record(
         &mut self,
         key: &TransferKey,
-        source: Option<TransferSource>,
+        key_index: Option<u32>,
     ) -> Result<Option<TransferRecord>> {
-        self.ids.window.get_record(key, source)
+        self.ids.window.get_record(key, key_index)
     }
 
     #[inline]
@@ -215,8 +231,12 @@ impl LedgerStore for StateAccess<'_> {
         self.ids.window.put_record(&key, location);
     }
 
-    fn get_permanent_record(&mut self, key: &TransferKey) -> Result<Option<TransferRecord>> {
-        self.ids.permanent.get_record(key, None)
+    fn get_permanent_record(
+        &mut self,
+        key: &TransferKey,
+        key_index: Option<u32>,
+    ) -> Result<Option<TransferRecord>> {
+        self.ids.permanent.get_record(key, key_index)
     }
 
     fn put_permanent_record(
@@ -230,15 +250,6 @@ impl LedgerStore for StateAccess<'_> {
 
     fn read_id_page(&mut self, page_number: u64) -> Result<PageRecords> {
         self.ids.window.read_page(page_number)
-    }
-
-    #[inline]
-    fn append_posting(&mut self, posting: &Posting<'_>) {
-        history_queue::append_entries(posting, &mut self.entries);
-    }
-
-    fn append_event(&mut self, request_index: u32, event: LedgerEvent) {
-        self.events.push((request_index, event));
     }
 
     fn put_evidence(&mut self, view: View, evidence: &Evidence) {

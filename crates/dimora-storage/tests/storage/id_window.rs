@@ -1,5 +1,6 @@
 //! The id window: its files expire, its index is rebuilt, and a copy of it is authenticated.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dimora_ledger::testing::TestCluster;
@@ -199,11 +200,13 @@ fn an_announced_block_finds_the_ids_of_the_block_before_it() {
         };
         let disk = Arc::new(SimulatedDisk::default());
         let mut executor = Store::open(disk, &cluster.file, options).unwrap().executor;
+        let mut preparations = VecDeque::from([executor.get_preparer().prepare_block(&blocks[0])]);
         for (index, block) in blocks.iter().enumerate() {
-            blocks
-                .get(index + 1)
-                .inspect(|next| executor.announce_block(next));
-            let executed = executor.execute(block).unwrap();
+            let next = blocks.get(index + 1);
+            preparations.extend(next.map(|it| executor.get_preparer().prepare_block(it)));
+            let mut preparation = preparations.pop_front().unwrap();
+            let executed = executor.apply_block(&mut preparation).unwrap().resolve();
+            executor.finish_block().unwrap();
             let Outcome::Transfers(results) = &executed.outcomes[0].outcome else {
                 panic!("block {} failed", block.height());
             };

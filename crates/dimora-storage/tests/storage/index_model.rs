@@ -1,5 +1,6 @@
 //! Both id indexes agree with an in-memory ledger under a seeded mix of load, restarts, damage and backups.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -92,15 +93,25 @@ fn execute_blocks(
         assert_eq!(state_hash, blocks[height - 1].state_hash, "block {height}");
     }
     let block_count = random.draw_range(1..=20) as usize;
+    let preparer = store.executor.get_preparer();
+    let mut preparations = VecDeque::from_iter(
+        blocks
+            .get(height)
+            .map(|it| preparer.prepare_block(&it.block)),
+    );
     for (index, expected) in blocks.iter().enumerate().skip(height).take(block_count) {
         store.writer.commit(&GroupCommit {
             blocks: vec![expected.block.clone()],
             ..GroupCommit::default()
         })?;
-        if let Some(next) = blocks.get(index + 1) {
-            store.executor.announce_block(&next.block);
-        }
-        let executed = store.executor.execute(&expected.block)?;
+        let next = blocks.get(index + 1);
+        preparations.extend(next.map(|it| preparer.prepare_block(&it.block)));
+        let mut preparation = preparations
+            .pop_front()
+            .expect("it was prepared a block ago");
+        let executed = store.executor.apply_block(&mut preparation)?;
+        store.executor.finish_block()?;
+        let executed = executed.resolve();
         let outcomes = executed.outcomes.iter().map(|it| &it.outcome);
         assert!(outcomes.eq(&expected.outcomes), "block {}", index + 1);
         assert_eq!(executed.header.state_hash, expected.state_hash);

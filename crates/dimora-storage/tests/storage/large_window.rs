@@ -1,5 +1,6 @@
 //! No id is lost by a rebuild into shards, a sweep, a power loss or a flipped bit, and a new id reads nothing.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -250,7 +251,7 @@ fn a_block_that_is_announced_long_before_finds_the_ids_that_are_flushed_since() 
             &transfers,
         ));
     }
-    for announced_index in [0, 5, 7, 25] {
+    for prepared_index in [0, 5, 7, 25] {
         let options = StoreOptions {
             id_memtable_record_count: 1000,
             id_filter_bytes: 10_000,
@@ -259,11 +260,15 @@ fn a_block_that_is_announced_long_before_finds_the_ids_that_are_flushed_since() 
         let disk = Arc::new(SimulatedDisk::default());
         let mut executor = Store::open(disk, &cluster.file, options).unwrap().executor;
         let (mut ledger, mut model) = (Ledger::new(&cluster.file), MemoryStore::default());
+        let (preparer, mut preparations) = (executor.get_preparer(), VecDeque::new());
         for (index, block) in blocks.iter().enumerate() {
-            if index == announced_index {
-                (blocks[index..].iter()).for_each(|it| executor.announce_block(it));
+            if index == prepared_index {
+                preparations.extend(blocks[index..].iter().map(|it| preparer.prepare_block(it)));
             }
-            let executed = executor.execute(block).unwrap();
+            let mut preparation =
+                (preparations.pop_front()).unwrap_or_else(|| preparer.prepare_block(block));
+            let executed = executor.apply_block(&mut preparation).unwrap().resolve();
+            executor.finish_block().unwrap();
             let expected = ledger.execute_block(&mut model, block).unwrap();
             let outcomes = executed.outcomes.iter().map(|it| &it.outcome);
             assert!(outcomes.eq(&expected), "block {} differs", block.height());

@@ -10,11 +10,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use dimora_ledger::testing::IdPreload;
-use dimora_ledger::{
-    Ledger, LedgerStore, MemoryPages, PageRecords, Posting, RecordLocation, TransferSource,
-};
+use dimora_ledger::{BlockPostings, Ledger, LedgerStore, MemoryPages, PageRecords, RecordLocation};
 use dimora_storage::{FileDisk, Reader, Store, StoreOptions};
-use dimora_types::{Block, Digest, Direction, Evidence, Height, TransferKey, TransferRecord, View};
+use dimora_types::{Block, Digest, Evidence, Height, TransferKey, TransferRecord, View};
 use rayon::prelude::*;
 
 use super::apply_evidence;
@@ -42,7 +40,7 @@ impl LedgerStore for ReplayStore {
     fn get_record(
         &mut self,
         key: &TransferKey,
-        _: Option<TransferSource>,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         let record = self.records.get(key).copied();
         Ok(record.or_else(|| self.preload?.find_record(key)))
@@ -61,6 +59,7 @@ impl LedgerStore for ReplayStore {
     fn get_permanent_record(
         &mut self,
         key: &TransferKey,
+        _: Option<u32>,
     ) -> Result<Option<TransferRecord>, Infallible> {
         Ok(self.permanent_records.get(key).copied())
     }
@@ -78,11 +77,8 @@ impl LedgerStore for ReplayStore {
         Ok(self.pages.read_page(page_number))
     }
 
-    fn append_posting(&mut self, posting: &Posting<'_>) {
-        for (bank, entry) in [Direction::Debit, Direction::Credit]
-            .into_iter()
-            .filter_map(|it| posting.to_entry(it))
-        {
+    fn append_postings(&mut self, postings: &BlockPostings) {
+        for (bank, entry) in postings.list_entries() {
             if let Some(account) = self.accounts.get_mut(bank.0 as usize - 1) {
                 account.entries.push(Entry::from(&entry));
             }

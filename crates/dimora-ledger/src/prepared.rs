@@ -1,0 +1,106 @@
+//! What execution needs of a block and can compute without the ledger's state, so on any thread.
+
+use std::convert::Infallible;
+
+use dimora_types::{
+    BankId, Block, Fingerprint, ItemTag, Operation, RuleVersion, SignedRequest, Transfer,
+    TransferKey,
+};
+
+use crate::store::derive_guard_key;
+
+/// A transfer or a resolution.
+#[derive(Clone, Copy)]
+pub(crate) struct PreparedItem {
+    /// That of the record that a new transfer writes.
+    pub fingerprint: Fingerprint,
+    /// The index of the item's key in [`PreparedBlock::keys`]. The keys of a transfer's guards follow,
+    /// and then the key of the transfer that it returns.
+    pub key_index: u32,
+    /// For an undated transfer, the same in [`PreparedBlock::permanent_keys`], without a return.
+    pub permanent_key_index: u32,
+}
+
+pub struct PreparedBlock {
+    /// The rules for which the fingerprints are computed.
+    pub(crate) version: RuleVersion,
+    /// Those of all requests of banks, in order.
+    pub(crate) items: Vec<PreparedItem>,
+    /// The keys that execution will look up in the id log.
+    pub keys: Vec<TransferKey>,
+    /// The same for the permanent log.
+    pub permanent_keys: Vec<TransferKey>,
+}
+
+impl PreparedBlock {
+    pub fn new(block: &Block) -> Self {
+        Self::with_rules(block, block.rule_version())
+    }
+
+    /// The keys do not depend on `version`.
+    pub(crate) fn with_rules(block: &Block, version: RuleVersion) -> Self {
+        let item_count = block.transfer_count();
+        let mut prepared = Self {
+            version,
+            items: Vec::with_capacity(item_count),
+            keys: Vec::with_capacity(item_count),
+            permanent_keys: Vec::new(),
+        };
+        for request in block.requests() {
+            if let Some(bank) = request.submitter().as_bank() {
+                prepared.add_request(bank, request);
+            }
+        }
+        prepared
+    }
+
+    fn add_request(&mut self, bank: BankId, request: &SignedRequest) {
+        if request.item_count() > request.transfer_count()
+            && let Operation::Resolve(resolutions) = request.decode_operation()
+        {
+            for resolution in resolutions {
+                self.add_item(resolution.key, Fingerprint::Short([0; 8]));
+            }
+            return;
+        }
+        let is_tagged = self.version >= RuleVersion::V4 && request.reads_replays();
+        let (digest, mut index) = (request.digest(), 0);
+        let Ok(()) = request.visit_transfers(|transfer| {
+            let fingerprint = match is_tagged {
+                true => Fingerprint::compute_tagged(transfer, ItemTag::new(&digest, index)),
+                false => Fingerprint::compute(transfer, self.version),
+            };
+            self.add_transfer(bank, transfer, fingerprint);
+            index += 1;
+            Ok::<_, Infallible>(())
+        });
+    }
+
+    #[inline]
+    fn add_transfer(&mut self, payer: BankId, transfer: &Transfer, fingerprint: Fingerprint) {
+        let (id, key_index) = (transfer.id, self.keys.len());
+        self.add_item(TransferKey { payer, id }, fingerprint);
+        for guard in transfer.repeat_checks.list_guards() {
+            self.keys.push(derive_guard_key(payer, guard));
+        }
+        if transfer.repeat_checks.is_undated {
+            (self.permanent_keys).extend_from_slice(&self.keys[key_index..]);
+        }
+        if let Some(return_of) = transfer.return_of {
+            self.keys.push(TransferKey {
+                payer: transfer.payee,
+                id: return_of.original_id,
+            });
+        }
+    }
+
+    #[inline]
+    fn add_item(&mut self, key: TransferKey, fingerprint: Fingerprint) {
+        self.items.push(PreparedItem {
+            fingerprint,
+            key_index: self.keys.len() as u32,
+            permanent_key_index: self.permanent_keys.len() as u32,
+        });
+        self.keys.push(key);
+    }
+}

@@ -1,0 +1,67 @@
+//! Prepares blocks ahead of their execution, on any thread.
+
+use std::sync::Arc;
+
+use dimora_ledger::PreparedBlock;
+use dimora_types::Block;
+use parking_lot::Mutex;
+
+use super::id_logs::PerLog;
+use crate::ids::{IdProber, ProbedKeys};
+
+/// Its results stay valid however far the executor has moved since.
+#[derive(Clone)]
+pub struct BlockPreparer(Arc<Mutex<PerLog<IdProber>>>);
+
+/// A block with the fingerprints of its transfers, and what the id indexes know of its keys.
+pub struct Preparation {
+    pub(super) block: Block,
+    pub(super) prepared: PreparedBlock,
+    /// Counts each transfer and each resolution, and any other request as one.
+    pub(crate) operation_count: u64,
+    /// The executor takes them. It probes the keys itself if they are absent.
+    pub(super) probes: PerLog<Option<ProbedKeys>>,
+}
+
+impl Preparation {
+    /// Leaves the probes to the executor.
+    pub(crate) fn new(block: &Block) -> Self {
+        Self {
+            block: block.clone(),
+            prepared: PreparedBlock::new(block),
+            operation_count: block
+                .requests()
+                .map(|it| it.item_count().max(1) as u64)
+                .sum(),
+            probes: PerLog::default(),
+        }
+    }
+
+    pub fn block(&self) -> &Block {
+        &self.block
+    }
+}
+
+impl BlockPreparer {
+    pub(crate) fn new(probers: PerLog<IdProber>) -> Self {
+        Self(Arc::new(Mutex::new(probers)))
+    }
+
+    pub(crate) fn set_probers(&self, probers: PerLog<IdProber>) {
+        let replaced = std::mem::replace(&mut *self.0.lock(), probers);
+        // Closing a removed file frees its blocks, which must not happen under the lock.
+        drop(replaced);
+    }
+
+    pub fn prepare_block(&self, block: &Block) -> Preparation {
+        let mut preparation = Preparation::new(block);
+        let probers = self.0.lock().clone();
+        let prepared = &preparation.prepared;
+        // After an error the executor probes again, and handles the error if it persists.
+        preparation.probes = PerLog {
+            window: probers.window.probe_keys(&prepared.keys).ok(),
+            permanent: (probers.permanent.probe_keys(&prepared.permanent_keys)).ok(),
+        };
+        preparation
+    }
+}
