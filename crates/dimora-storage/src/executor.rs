@@ -88,7 +88,7 @@ impl Executor {
         let end = payers.end.min(self.ledger().directory().next_bank_id().0);
         let mut records = Vec::new();
         for payer in (payers.start.max(1)..end).map(BankId) {
-            let record = (self.state.ids.window).get_record(&TransferKey { payer, id }, None)?;
+            let record = self.read_record(IdLogKind::Window, &TransferKey { payer, id })?;
             let record = record.filter(|record| self.ledger().is_current_outcome(record));
             records.extend(record.map(|record| (payer, record)));
         }
@@ -102,13 +102,38 @@ impl Executor {
         should_stop: impl Fn() -> bool,
     ) -> Result<()> {
         while let Some(key) = builder.find_missing_key() {
-            let record = self.state.ids.permanent.get_record(&key, None)?;
+            let record = self.read_record(IdLogKind::Permanent, &key)?;
             builder.add_record(&record.ok_or(StorageError::MissingClose)?);
             if should_stop() {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Looks up `key` outside a block. Damage is handled as in a block, and any other error leaves the
+    /// executor usable.
+    fn read_record(&mut self, log: IdLogKind, key: &TransferKey) -> Result<Option<TransferRecord>> {
+        let mut damage = match catch_damage(self.state.ids.get_mut(log).get_record(key, None))? {
+            Ok(record) => return Ok(record),
+            Err(damage) => Some(damage),
+        };
+        let height = self.ledger().height();
+        self.run_step(|executor| {
+            if let Some(damage) = damage.take() {
+                return Err(damage);
+            }
+            if !executor.replay_blocks(height)? {
+                return Ok(None);
+            }
+            executor
+                .state
+                .ids
+                .get_mut(log)
+                .get_record(key, None)
+                .map(Some)
+        })?
+        .ok_or_else(|| StorageError::AwaitingRepair(self.ledger().height() + 1))
     }
 
     /// Replaces [`crate::StoreOptions::is_cancelled`]. The next start resumes as after a crash.

@@ -1,37 +1,43 @@
-//! Each payer's greatest id. A greater one is new, so a bank with time-ordered ids needs no lookup.
+//! Each payer's greatest id. A greater one is new, whatever ids other payers have sent.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{BankId, TransferId, TransferKey};
+use dimora_types::TransferKey;
 
-/// By payer.
+use super::key::get_id_time;
+
+/// By payer, the greatest id without a time and the greatest with one, or else zero. They are kept
+/// apart, because a random id exceeds nearly every time-ordered one.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct GreatestIds(Vec<Option<TransferId>>);
+pub(crate) struct GreatestIds(Vec<[u128; 2]>);
+
+#[inline]
+fn select_kind(key: &TransferKey) -> usize {
+    get_id_time(key.id).is_some().into()
+}
 
 impl GreatestIds {
-    /// Returns true if the id of `key` is above every id of its payer.
+    /// Returns true if the id of `key` is above every id of its payer and its kind.
     #[inline]
     pub fn is_exceeded_by(&self, key: &TransferKey) -> bool {
-        let greatest = self.0.get(key.payer.0 as usize).copied().flatten();
-        greatest.is_none_or(|it| u128::from_be_bytes(it.0) < u128::from_be_bytes(key.id.0))
+        let greatest = self.0.get(key.payer.0 as usize);
+        greatest.is_none_or(|ids| ids[select_kind(key)] < u128::from_be_bytes(key.id.0))
     }
 
     /// `key.payer` must be a registered bank or `NO_BANK`, since those have dense ids.
     #[inline]
     pub fn include_key(&mut self, key: &TransferKey) {
-        if self.is_exceeded_by(key) {
-            let payer_index = key.payer.0 as usize;
-            if payer_index >= self.0.len() {
-                self.0.resize(payer_index + 1, None);
-            }
-            self.0[payer_index] = Some(key.id);
+        let payer_index = key.payer.0 as usize;
+        if payer_index >= self.0.len() {
+            self.0.resize(payer_index + 1, [0; 2]);
         }
+        let greatest = &mut self.0[payer_index][select_kind(key)];
+        *greatest = u128::from_be_bytes(key.id.0).max(*greatest);
     }
 
     pub fn include_all(&mut self, other: &Self) {
-        for (payer, id) in (0..).map(BankId).zip(&other.0) {
-            if let Some(id) = *id {
-                self.include_key(&TransferKey { payer, id });
-            }
+        self.0.resize(self.0.len().max(other.0.len()), [0; 2]);
+        for (own, other) in (self.0.as_flattened_mut().iter_mut()).zip(other.0.as_flattened()) {
+            *own = *other.max(own);
         }
     }
 }

@@ -1,156 +1,135 @@
-//! The entries that no run holds yet, in a table with linear probing.
-//!
-//! A slot is a hash and, in the spare bits, the page's distance from `first_page_number` plus one.
-//! So an entry costs one cache miss. The high bits of a hash select its first slot and probing
-//! does not wrap, so the table is sorted except within a cluster of occupied slots.
+//! The entries that no run holds yet.
 
-use super::entry::{IdEntry, IdHash, SPARE_MASK};
-use crate::error::Result;
-use crate::index::{Run, RunOutput, Shard};
+use dimora_types::Timestamp;
 
-const MIN_SLOT_COUNT: usize = 64;
-/// Room for the clusters that extend beyond the last first slot.
-const OVERFLOW_SLOT_COUNT: usize = 1024;
+use super::entry::{IdEntry, IdHash};
+use super::entry_table::EntryTable;
+use super::key::IndexKey;
+use crate::index::TreeEntry;
 
 pub(super) struct Memtable {
-    slots: Vec<u64>,
-    /// Turns a hash into the index of its first slot.
-    shift: u32,
-    entry_count: usize,
+    /// The entries of the ids without a time.
+    pub hashed: EntryTable,
+    /// Those of the time-ordered ids. A slot has no room for the time.
+    ordered: EntryTable,
+    /// Each entry that `ordered` has had, with its time, in the order of execution.
+    tree_entries: Vec<TreeEntry>,
     /// Counts replaced entries too, so it bounds the pages that a restart reads.
     pub record_count: u64,
-    pub first_page_number: u64,
+    /// The ledger time at which the previous memtable was frozen.
+    pub opened_at: Timestamp,
 }
 
 impl Memtable {
-    pub fn new(first_page_number: u64) -> Self {
-        Self::with_slots(first_page_number, MIN_SLOT_COUNT, Vec::new())
-    }
-
-    /// Reuses the allocation of `slots` if it is large enough.
-    fn with_slots(first_page_number: u64, slot_count: usize, mut slots: Vec<u64>) -> Self {
-        slots.clear();
-        slots.reserve_exact(slot_count + OVERFLOW_SLOT_COUNT.min(slot_count));
-        slots.resize(slot_count, 0);
+    pub fn new(first_page_number: u64, opened_at: Timestamp) -> Self {
         Self {
-            slots,
-            shift: u64::BITS - slot_count.ilog2(),
-            entry_count: 0,
+            hashed: EntryTable::new(first_page_number),
+            ordered: EntryTable::new(first_page_number),
+            tree_entries: Vec::new(),
             record_count: 0,
-            first_page_number,
+            opened_at,
         }
     }
 
-    /// Returns an empty memtable that can take as much as this one without growing.
-    pub fn create_successor(&self, first_page_number: u64, spare: Option<Self>) -> Self {
-        let slot_count = (self.entry_count * 4 / 3).max(MIN_SLOT_COUNT);
-        let slots = spare.map_or(Vec::new(), |spare| spare.slots);
-        Self::with_slots(first_page_number, slot_count.next_power_of_two(), slots)
+    /// Returns an empty memtable that can take as much as this one without growing. It takes over the
+    /// allocations of `spare`.
+    pub fn create_successor(
+        &self,
+        first_page_number: u64,
+        opened_at: Timestamp,
+        spare: Option<Self>,
+    ) -> Self {
+        let mut spare = spare.unwrap_or_else(|| Self::new(first_page_number, opened_at));
+        spare.tree_entries.clear();
+        spare.tree_entries.reserve(self.tree_entries.len());
+        Self {
+            hashed: (self.hashed).create_successor(first_page_number, spare.hashed),
+            ordered: (self.ordered).create_successor(first_page_number, spare.ordered),
+            tree_entries: spare.tree_entries,
+            record_count: 0,
+            opened_at,
+        }
     }
 
-    /// Loads the first slot of each hash, so that the cache misses overlap.
-    pub fn prefetch_slots(&self, hashes: impl Iterator<Item = IdHash>) {
-        let slots = hashes.map(|hash| self.slots[self.select_slot(hash)]);
+    #[inline]
+    fn select_table(&self, key: IndexKey) -> &EntryTable {
+        match key.time {
+            Some(_) => &self.ordered,
+            None => &self.hashed,
+        }
+    }
+
+    #[inline]
+    fn select_table_mut(&mut self, key: IndexKey) -> &mut EntryTable {
+        match key.time {
+            Some(_) => &mut self.ordered,
+            None => &mut self.hashed,
+        }
+    }
+
+    /// Loads the first slot of each key, so that the cache misses overlap.
+    pub fn prefetch_slots(&self, keys: impl Iterator<Item = IndexKey>) {
+        let slots = keys.map(|key| self.select_table(key).load_first_slot(key.hash));
         std::hint::black_box(slots.fold(0, |bits, slot| bits | slot));
     }
 
-    /// Returns the pages of the entries that have `hash`.
+    /// Returns the pages of the entries that have the hash of `key`.
     #[inline]
-    pub fn list_pages(&self, hash: IdHash) -> impl Iterator<Item = u64> {
-        let cluster = self.slots[self.select_slot(hash)..].iter();
-        cluster
-            .take_while(|slot| **slot != 0)
-            .filter(move |slot| IdHash::from_high_bits(**slot) == hash)
-            .map(|slot| self.decode_slot(*slot).page_number)
+    pub fn list_pages(&self, key: IndexKey) -> impl Iterator<Item = u64> {
+        self.select_table(key).list_pages(key.hash)
     }
 
-    /// Adds `entry` unless it exists. Returns false, and adds nothing, if `max_match_count` other
+    /// Adds an entry unless it exists. Returns false, and adds nothing, if `max_match_count` other
     /// entries have its hash.
     #[inline]
-    pub fn insert(&mut self, entry: IdEntry, max_match_count: usize) -> bool {
-        if self.entry_count >= (1 << (u64::BITS - self.shift)) / 4 * 3 {
-            self.resize_table(2 << (u64::BITS - self.shift));
+    pub fn insert(&mut self, key: IndexKey, page_number: u64, max_match_count: usize) -> bool {
+        let entry = IdEntry {
+            hash: key.hash,
+            page_number,
+        };
+        let is_stored = self.select_table_mut(key).insert(entry, max_match_count);
+        if is_stored && let Some(tree_entry) = key.to_tree_entry(page_number) {
+            self.tree_entries.push(tree_entry);
         }
-        self.insert_slot(self.encode_slot(entry), max_match_count)
+        is_stored
     }
 
-    /// Makes the existing entry `old` point at the newer page `page_number`.
-    pub fn redirect_entry(&mut self, old: IdEntry, page_number: u64) {
-        let (start, old_slot) = (self.select_slot(old.hash), self.encode_slot(old));
-        let new_slot = self.encode_slot(IdEntry { page_number, ..old });
-        let slot = self.slots[start..].iter_mut().find(|it| **it == old_slot);
-        *slot.expect("the caller has found the entry") = new_slot;
+    /// Makes the entry of `key` that points at `old_number` point at the newer page `new_number`.
+    pub fn redirect_entry(&mut self, key: IndexKey, old_number: u64, new_number: u64) {
+        let old = IdEntry {
+            hash: key.hash,
+            page_number: old_number,
+        };
+        self.select_table_mut(key).redirect_entry(old, new_number);
+        self.tree_entries.extend(key.to_tree_entry(new_number));
     }
 
-    pub fn write_run(&self, output: &RunOutput, retain_until: u64) -> Result<Run> {
-        let mut writer = output.create_writer(Shard::default(), self.entry_count as u64)?;
-        let mut sorted = Vec::new();
-        for cluster in self.slots.split(|slot| *slot == 0) {
-            sorted.clear();
-            sorted.extend_from_slice(cluster);
-            sorted.sort_unstable();
-            for slot in &sorted {
-                self.decode_slot(*slot).write_to_run(&mut writer)?;
+    /// No lookup needs them, so the flush of a frozen memtable can own them.
+    pub fn take_tree_entries(&mut self) -> Vec<TreeEntry> {
+        std::mem::take(&mut self.tree_entries)
+    }
+
+    /// Returns the allocation of [`Self::take_tree_entries`], for a later successor.
+    pub fn restore_tree_entries(&mut self, entries: Vec<TreeEntry>) {
+        self.tree_entries = entries;
+    }
+
+    /// Sorts the result of [`Self::take_tree_entries`], and removes the entries that were redirected.
+    pub fn sort_tree_entries(&self, entries: &mut Vec<TreeEntry>) {
+        entries.sort_unstable();
+        entries.dedup();
+        // The pages ascend within a key, and its last entry is never redirected.
+        entries.dedup_by(|later, earlier| {
+            let is_redirected = later.key() == earlier.key() && !self.has_tree_entry(*earlier);
+            if is_redirected {
+                *earlier = *later;
             }
-        }
-        output.finish_run(writer, 0, retain_until)
+            is_redirected
+        });
     }
 
-    #[inline]
-    fn insert_slot(&mut self, new_slot: u64, max_match_count: usize) -> bool {
-        let (hash, mut match_count) = (IdHash::from_high_bits(new_slot), 0);
-        let mut index = self.select_slot(hash);
-        while let Some(&slot @ 1..) = self.slots.get(index) {
-            if slot == new_slot {
-                return true;
-            }
-            match_count += usize::from(IdHash::from_high_bits(slot) == hash);
-            index += 1;
-        }
-        if match_count >= max_match_count {
-            return false;
-        }
-        match self.slots.get_mut(index) {
-            Some(slot) => *slot = new_slot,
-            None => self.slots.push(new_slot),
-        }
-        self.entry_count += 1;
-        true
-    }
-
-    #[cold]
-    fn resize_table(&mut self, slot_count: usize) {
-        let mut table = Self::with_slots(self.first_page_number, slot_count, Vec::new());
-        for slot in self.slots.iter().filter(|slot| **slot != 0) {
-            table.insert_slot(*slot, usize::MAX);
-        }
-        table.record_count = self.record_count;
-        *self = table;
-    }
-
-    fn select_slot(&self, hash: IdHash) -> usize {
-        (hash.to_high_bits() >> self.shift) as usize
-    }
-
-    /// Returns true if the memtable can point at `page_number` and at many pages after it.
-    pub fn can_address_page(&self, page_number: u64) -> bool {
-        page_number - self.first_page_number < SPARE_MASK / 2
-    }
-
-    pub fn can_store_page(&self, page_number: u64) -> bool {
-        page_number - self.first_page_number < SPARE_MASK
-    }
-
-    fn encode_slot(&self, entry: IdEntry) -> u64 {
-        let distance = entry.page_number - self.first_page_number;
-        assert!(distance < SPARE_MASK, "a memtable spans {distance} pages");
-        entry.hash.to_high_bits() | (distance + 1)
-    }
-
-    fn decode_slot(&self, slot: u64) -> IdEntry {
-        IdEntry {
-            hash: IdHash::from_high_bits(slot),
-            page_number: self.first_page_number + (slot & SPARE_MASK) - 1,
-        }
+    fn has_tree_entry(&self, entry: TreeEntry) -> bool {
+        let mut page_numbers = (self.ordered).list_pages(IdHash::from_high_bits(entry.hash()));
+        page_numbers.any(|number| number == entry.value())
     }
 }

@@ -1,4 +1,4 @@
-//! Decides which runs of the id index to merge.
+//! Decides which hashed runs of the id index to merge.
 //!
 //! Recent runs span all hashes and are merged by tier. When their filters near half of the memory limit,
 //! a sweep copies their entries into each shard in turn, and then drops them. It ends when the next is
@@ -9,9 +9,8 @@
 //! shard's *cover* is the greatest among its runs. Invariant: a shard holds its entries of every recent
 //! run up to its cover.
 
-use std::ops::Range;
-
 use super::entry::{ENTRY_BYTES, IdEntry};
+use super::page_store::RetainedPages;
 use crate::index::{EntryFormat, MAX_SHARD_BIT_COUNT, MergePlan, Run, RunSet, Shard};
 use crate::options::StoreOptions;
 
@@ -31,10 +30,7 @@ const MIN_OVERDUE_ENTRY_COUNT: u64 = 10_000_000;
 const FILTER_BYTES_PER_THREE_ENTRIES: u64 = 8;
 
 /// Drops the entries of expired pages.
-pub(super) struct IdEntryFormat {
-    /// Sorted.
-    pub retained_pages: Vec<Range<u64>>,
-}
+pub(super) struct IdEntryFormat(pub RetainedPages);
 
 impl EntryFormat for IdEntryFormat {
     const KEY_BYTES: usize = ENTRY_BYTES;
@@ -47,11 +43,7 @@ impl EntryFormat for IdEntryFormat {
 
     #[inline]
     fn is_retained(&self, entry: &[u8]) -> bool {
-        IdEntry::decode_entries(entry).all(|IdEntry { page_number, .. }| {
-            let ranges = &self.retained_pages;
-            let index = ranges.partition_point(|pages| pages.end <= page_number);
-            ranges.get(index).is_some_and(|it| it.start <= page_number)
-        })
+        IdEntry::decode_entries(entry).all(|entry| self.0.contains(entry.page_number))
     }
 }
 

@@ -1,15 +1,21 @@
 //! The id index: finds the newest record of a key, which is a payer and an id, in one of the ledger's logs.
 //!
 //! A record is written once, in its page. The index maps a short hash of the key to the page, so
-//! that flushes and merges move 10 bytes per id. Invariant: for each retained key, an entry with
+//! that flushes and merges move 10 or 16 bytes per id. Invariant: for each retained key, an entry with
 //! the key's hash points at the page of its newest record. Other entries cost time only.
 //!
+//! The id's own bytes decide which runs hold its entry. A random id is in the hashed runs, whose filters
+//! are in memory. A time-ordered id is in the trees, which are sorted by its time and need no memory.
+//!
 //! The index is a function of the pages, so it is built again if it is damaged or not trusted.
-//! `journal/id-log.md` and `journal/sharded-id-index.md` have the measurements.
+//! `id-log.md`, `sharded-id-index.md` and `time-ordered-ids.md` in `journal/` have the measurements.
 
 mod checkpoint;
 mod entry;
+mod entry_table;
 mod greatest_ids;
+mod hashed_view;
+mod key;
 mod memtable;
 mod merge;
 mod open;
@@ -18,6 +24,7 @@ mod page_store;
 mod prepared;
 mod rebuild;
 mod spill;
+mod trees;
 mod view;
 
 use std::sync::Arc;
@@ -25,19 +32,22 @@ use std::sync::Arc;
 pub(crate) use checkpoint::{FlushedIds, IdCheckpoint, IdFlush};
 use dimora_ledger::{PageRecords, RecordLocation};
 use dimora_types::{TransferKey, TransferRecord};
+use entry::IdHash;
 pub(crate) use entry::encode_id_key;
-use entry::{IdEntry, IdHash};
 pub(crate) use greatest_ids::GreatestIds;
+use key::IndexKey;
 use memtable::Memtable;
 use merge::{IdEntryFormat, SweepPolicy, is_recent};
 pub(crate) use open::get_id_log;
 pub(crate) use page_file::{PageFile, PageFileId};
 use page_store::PageStore;
 pub(crate) use prepared::{IdProber, ProbedKeys};
+use prepared::{Probe, ProbeResult};
+use trees::{TreeMerger, plan_tree_merge};
 use view::IdView;
 
 use crate::error::Result;
-use crate::index::{KeyHasher, RunSet};
+use crate::index::{KeyHasher, Run, RunSet};
 
 /// A key that is written again gets another entry, which needs no read. From this many on, an
 /// entry is reused, so that a bank cannot build a long cluster in the memtable.
@@ -54,19 +64,21 @@ pub(crate) struct IdIndex {
     spare: Option<Memtable>,
     /// A memtable becomes a run at the first checkpoint after this many records.
     memtable_record_count: u64,
-    run_set: RunSet,
+    hashed_runs: RunSet,
+    trees: RunSet,
     policy: SweepPolicy,
-    /// Has the runs of `run_set` whenever a lookup can happen.
+    /// Has the runs of `hashed_runs` and `trees` whenever a lookup can happen.
     view: Arc<IdView>,
     /// Set if opening has built runs, which no checkpoint lists yet.
     is_rebuilt: bool,
+    /// Of the runs and the memtables.
     greatest_ids: GreatestIds,
     /// Those of the current block.
     probed: ProbedKeys,
     /// See [`IdProber`].
     origin: Arc<()>,
     /// The key of the last lookup, which is usually the next to be written.
-    last_lookup: Option<(TransferKey, IdHash)>,
+    last_lookup: Option<(TransferKey, IndexKey)>,
 }
 
 impl IdIndex {
@@ -78,27 +90,37 @@ impl IdIndex {
         key_index: Option<u32>,
     ) -> Result<Option<TransferRecord>> {
         let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
-        let probe = key_index.map(|index| self.probed.get_probe(index as usize, memtables.clone()));
-        let (hash, may_be_in_runs) =
-            probe.unwrap_or_else(|| (IdHash::compute(&self.hasher, key), true));
-        self.last_lookup = Some((*key, hash));
-        if self.greatest_ids.is_exceeded_by(key) {
-            return Ok(None);
-        }
+        let probe = match key_index {
+            Some(index) => self.probed.get_probe(index as usize, memtables.clone()),
+            None => Probe {
+                key: IndexKey::compute(&self.hasher, key),
+                result: ProbeResult::Unknown,
+            },
+        };
+        self.last_lookup = Some((*key, probe.key));
         for memtable in memtables {
-            if let Some(record) = search_pages(
-                &mut self.pages,
-                &self.hasher,
-                memtable.list_pages(hash),
-                key,
-            )? {
+            let page_numbers = memtable.list_pages(probe.key);
+            if let Some(record) = search_pages(&mut self.pages, &self.hasher, page_numbers, key)? {
                 return Ok(Some(record));
             }
         }
-        if !may_be_in_runs {
+        match probe.result {
+            ProbeResult::Absent => Ok(None),
+            ProbeResult::Found(index) => Ok(Some(self.probed.get_record(index))),
+            ProbeResult::Unknown => self.search_runs(key, probe.key),
+        }
+    }
+
+    fn search_runs(
+        &mut self,
+        key: &TransferKey,
+        index_key: IndexKey,
+    ) -> Result<Option<TransferRecord>> {
+        if !self.view.may_have_key(key) {
             return Ok(None);
         }
-        let page_numbers = self.view.list_pages(hash)?.into_iter();
+        let candidates = (self.view).list_candidates([(0, index_key)].into_iter(), None)?;
+        let page_numbers = candidates.iter().map(|candidate| candidate.page_number);
         search_pages(&mut self.pages, &self.hasher, page_numbers, key)
     }
 
@@ -119,76 +141,93 @@ impl IdIndex {
     #[inline]
     pub fn put_record(&mut self, key: &TransferKey, location: RecordLocation<'_>) {
         self.pages.append_record(location);
-        self.add_entry(key, location.page_number);
+        let index_key = match &self.last_lookup {
+            Some((last_key, index_key)) if last_key == key => *index_key,
+            _ => IndexKey::compute(&self.hasher, key),
+        };
+        self.add_entry(key, index_key, location.page_number);
     }
 
     /// `key.payer` must be a registered bank or `NO_BANK`, since those have dense ids.
     #[inline]
-    fn add_entry(&mut self, key: &TransferKey, page_number: u64) {
+    fn add_entry(&mut self, key: &TransferKey, index_key: IndexKey, page_number: u64) {
         self.greatest_ids.include_key(key);
-        let hash = match &self.last_lookup {
-            Some((last_key, hash)) if last_key == key => *hash,
-            _ => IdHash::compute(&self.hasher, key),
-        };
-        let entry = IdEntry { hash, page_number };
         self.active.record_count += 1;
-        if !self.active.insert(entry, MAX_VERSION_COUNT) {
-            self.reuse_entry(key, entry);
+        if !self
+            .active
+            .insert(index_key, page_number, MAX_VERSION_COUNT)
+        {
+            self.reuse_entry(key, index_key, page_number);
         }
     }
 
-    /// Stores `entry` in place of an older one on which no other key depends.
+    /// Stores the entry of `key` in place of an older one on which no other key depends.
     #[cold]
-    fn reuse_entry(&mut self, key: &TransferKey, entry: IdEntry) {
+    fn reuse_entry(&mut self, key: &TransferKey, index_key: IndexKey, page_number: u64) {
         let is_other_key = |other: &TransferKey| {
-            other != key && IdHash::compute(&self.hasher, other) == entry.hash
+            other != key && IdHash::compute(&self.hasher, other) == index_key.hash
         };
         // A page that cannot be read keeps its entry, and a later lookup reports the error.
-        let unshared = self.active.list_pages(entry.hash).find(|page_number| {
-            let records = self.pages.read_page(*page_number);
+        let unshared = self.active.list_pages(index_key).find(|number| {
+            let records = self.pages.read_page(*number);
             records.is_ok_and(|records| !records.iter().any(|(other, _)| is_other_key(other)))
         });
         match unshared {
-            Some(page_number) => self.active.redirect_entry(
-                IdEntry {
-                    page_number,
-                    ..entry
-                },
-                entry.page_number,
-            ),
-            None => _ = self.active.insert(entry, usize::MAX),
+            Some(old_number) => self
+                .active
+                .redirect_entry(index_key, old_number, page_number),
+            None => _ = self.active.insert(index_key, page_number, usize::MAX),
         }
     }
 
     /// Installs the finished merges and starts those that are due.
     pub fn advance_merges(&mut self) -> Result<()> {
-        if self.policy.is_sweep_overdue(self.run_set.runs()) {
-            self.run_set.wait_for_shard()?;
-        }
-        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
-        let unflushed_count = memtables.map(|table| table.record_count).sum();
-        let result = self.run_set.advance_merges(|run_set| {
-            let plan = self.policy.plan_merge(run_set, unflushed_count)?;
-            let retained_pages = self.pages.list_retained_pages();
-            Some((plan, IdEntryFormat { retained_pages }))
+        let result = self.advance_hashed_merges().and_then(|()| {
+            self.trees.advance_merges(|trees| {
+                Some((
+                    plan_tree_merge(trees)?,
+                    TreeMerger(self.pages.list_retained_pages()),
+                ))
+            })
         });
-        let covers = self.policy.list_covers(self.run_set.runs());
-        let least_cover = covers.into_iter().min().unwrap_or(0);
-        (self.run_set)
-            .drop_runs(|run| is_recent(run) && run.descriptor.retain_until <= least_cover);
-        if !Arc::ptr_eq(&self.view.runs, self.run_set.runs()) {
-            self.update_view();
+        if !Arc::ptr_eq(&self.view.hashed.runs, self.hashed_runs.runs())
+            || !Arc::ptr_eq(&self.view.trees, self.trees.runs())
+        {
+            self.update_view(self.view.greatest_ids.clone());
         }
         result
     }
 
-    fn update_view(&mut self) {
+    fn advance_hashed_merges(&mut self) -> Result<()> {
+        if self.policy.is_sweep_overdue(self.hashed_runs.runs()) {
+            self.hashed_runs.wait_for_shard()?;
+        }
+        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
+        let unflushed_count = memtables.map(|it| it.hashed.entry_count as u64).sum();
+        self.hashed_runs.advance_merges(|run_set| {
+            let plan = self.policy.plan_merge(run_set, unflushed_count)?;
+            Some((plan, IdEntryFormat(self.pages.list_retained_pages())))
+        })?;
+        let covers = self.policy.list_covers(self.hashed_runs.runs());
+        let least_cover = covers.into_iter().min().unwrap_or(0);
+        (self.hashed_runs)
+            .drop_runs(|run| is_recent(run) && run.descriptor.retain_until <= least_cover);
+        Ok(())
+    }
+
+    /// `greatest_ids` must include the keys of all runs.
+    fn update_view(&mut self, greatest_ids: Arc<GreatestIds>) {
         self.view = Arc::new(IdView::new(
             self.hasher,
-            self.run_set.runs().clone(),
-            self.pages.files().to_vec(),
-            self.greatest_ids.clone(),
+            self.hashed_runs.runs().clone(),
+            self.trees.runs().clone(),
+            self.pages.files().clone(),
+            greatest_ids,
         ));
+    }
+
+    fn list_runs(&self) -> impl Iterator<Item = &Run> {
+        (self.hashed_runs.runs().iter()).chain(self.trees.runs().iter())
     }
 
     pub fn is_rebuilt(&self) -> bool {
@@ -209,7 +248,8 @@ impl IdIndex {
     }
 
     pub fn stop_merges(&mut self) {
-        self.run_set.stop_merges();
+        self.hashed_runs.stop_merges();
+        self.trees.stop_merges();
     }
 
     /// Verifies the newest runs, and then the newest page files, that fit in `budget_bytes`.
@@ -218,7 +258,9 @@ impl IdIndex {
             let remaining_bytes = budget_bytes.checked_sub(size_bytes);
             remaining_bytes.map(|bytes| budget_bytes = bytes).is_some()
         };
-        for run in self.run_set.runs().iter().rev() {
+        let mut runs: Vec<_> = self.list_runs().collect();
+        runs.sort_by_key(|run| run.descriptor.retain_until);
+        for run in runs.into_iter().rev() {
             if try_reserve(run.descriptor.size_bytes) {
                 run.verify_checksums()?;
             }

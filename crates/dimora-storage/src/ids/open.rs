@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dimora_ledger::{IdLog, Ledger};
 use dimora_types::IdLogKind;
 
-use super::entry::IdHash;
+use super::key::IndexKey;
 use super::memtable::Memtable;
 use super::merge::SweepPolicy;
 use super::page_store::{PageStore, decode_keys};
@@ -44,40 +44,38 @@ impl IdIndex {
         let id_log = get_id_log(ledger, log);
         let open_number = id_log.open_page_number();
         let pages = PageStore::open(directory, log, id_log)?;
-        let mut run_set = RunSet::open(context.clone(), u64::MAX, &checkpoint.runs, Run::open)?;
+        let (trees, hashed_runs): (Vec<_>, Vec<_>) =
+            checkpoint.runs.iter().partition(|run| run.tree.is_some());
+        let hashed_runs = RunSet::open(context.clone(), u64::MAX, &hashed_runs, Run::open)?;
+        let trees = RunSet::open(context.clone(), 0, &trees, Run::open)?;
         let mut built_runs = Vec::new();
         if checkpoint.runs.is_empty() {
-            let rebuild = Rebuild::new(&context, options, ledger, pages.files(), open_number);
+            let rebuild = Rebuild::new(&context, options, ledger, id_log, pages.files());
             (built_runs, checkpoint) = rebuild.build_index()?;
         }
-        let is_rebuilt = !built_runs.is_empty();
-        built_runs.into_iter().for_each(|run| run_set.add_run(run));
         let first_number = checkpoint.indexed_page_count.min(open_number);
         let hasher = KeyHasher::new(checkpoint.hash_secret);
-        let view = IdView::new(
-            hasher,
-            run_set.runs().clone(),
-            pages.files().to_vec(),
-            checkpoint.greatest_ids.clone(),
-        );
         let mut index = Self {
             hash_secret: checkpoint.hash_secret,
             hasher,
             pages,
-            active: Memtable::new(first_number),
+            active: Memtable::new(first_number, checkpoint.memtable_opened_at),
             frozen: None,
             spare: None,
             memtable_record_count: options.id_memtable_record_count,
             policy: SweepPolicy::new(options),
-            run_set,
-            view: Arc::new(view),
-            is_rebuilt,
+            hashed_runs,
+            trees,
+            view: Arc::new(IdView::create_empty(hasher)),
+            is_rebuilt: !built_runs.is_empty(),
             greatest_ids: checkpoint.greatest_ids,
             probed: ProbedKeys::default(),
             origin: Arc::default(),
             last_lookup: None,
         };
-        for file in index.pages.files().to_vec() {
+        built_runs.into_iter().for_each(|run| index.add_run(run));
+        index.update_view(Arc::new(index.greatest_ids.clone()));
+        for file in index.pages.files().clone().iter() {
             let numbers = file.pages.start.max(first_number)..file.pages.end;
             file.read_pages(numbers, |number, page| {
                 options.check_cancellation()?;
@@ -89,11 +87,14 @@ impl IdIndex {
     }
 
     fn index_page(&mut self, number: u64, page: &[u8], ledger: &Ledger) -> Result<()> {
-        let keys = decode_keys(page, ledger).filter(|_| self.active.can_store_page(number));
+        let keys = decode_keys(page, ledger).filter(|_| self.active.hashed.can_store_page(number));
         let keys = keys.ok_or_else(|| self.pages.report_damage(number))?;
-        let hashes = Vec::from_iter(keys.iter().map(|key| IdHash::compute(&self.hasher, key)));
-        self.active.prefetch_slots(hashes.into_iter());
-        keys.iter().for_each(|key| self.add_entry(key, number));
+        let compute_key = |key| IndexKey::compute(&self.hasher, key);
+        let index_keys = Vec::from_iter(keys.iter().map(compute_key));
+        self.active.prefetch_slots(index_keys.iter().copied());
+        for (key, index_key) in keys.iter().zip(index_keys) {
+            self.add_entry(key, index_key, number);
+        }
         Ok(())
     }
 }

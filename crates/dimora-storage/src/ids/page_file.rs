@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use dimora_ledger::{Generation, ID_PAGE_BYTES, hash_id_page};
+use dimora_ledger::{Generation, ID_PAGE_BYTES, PageRecords, decode_id_page, hash_id_page};
 use dimora_types::{Digest, IdLogKind};
 
 use crate::directory::DataDirectory;
@@ -160,6 +160,16 @@ impl PageFile {
             }
         }
         Ok(())
+    }
+
+    /// Returns the records of a page of this file, oldest first.
+    pub(super) fn read_records(&self, number: u64) -> Result<PageRecords> {
+        let mut records = Vec::new();
+        self.read_pages(number..number + 1, |_, page| {
+            records = decode_id_page(page).map_err(|_| self.report_damage(number))?;
+            Ok(())
+        })?;
+        Ok(records)
     }
 
     /// Opens a file for [`Self::read_intact_pages`] without a checkpoint that lists it.

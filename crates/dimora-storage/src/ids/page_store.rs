@@ -22,10 +22,10 @@ struct PageBuffer {
 
 pub(super) struct PageStore {
     log: IdLogKind,
-    files: Vec<PageFile>,
+    files: Arc<[PageFile]>,
     /// The files before the last checkpoint. Closing a removed file frees its blocks, which is slow, so
     /// the next checkpoint's thread drops them.
-    previous_files: Vec<PageFile>,
+    previous_files: Arc<[PageFile]>,
     /// The pages that a checkpoint is writing.
     frozen: Option<Arc<PageBuffer>>,
     active: PageBuffer,
@@ -40,10 +40,21 @@ pub(super) struct PageStore {
 /// Brings the files up to a checkpoint's ledger.
 pub(super) struct PageFlush {
     log: IdLogKind,
-    files: Vec<PageFile>,
-    _previous_files: Vec<PageFile>,
+    files: Arc<[PageFile]>,
+    _previous_files: Arc<[PageFile]>,
     generations: Vec<Generation>,
     buffer: Arc<PageBuffer>,
+}
+
+/// The pages that may hold a retained record, in ascending order.
+pub(super) struct RetainedPages(Vec<Range<u64>>);
+
+impl RetainedPages {
+    #[inline]
+    pub fn contains(&self, page_number: u64) -> bool {
+        let index = self.0.partition_point(|pages| pages.end <= page_number);
+        self.0.get(index).is_some_and(|it| it.start <= page_number)
+    }
 }
 
 impl PageBuffer {
@@ -74,12 +85,12 @@ impl PageStore {
     /// Removes the files that `id_log` does not list.
     pub fn open(directory: &DataDirectory, log: IdLogKind, id_log: &IdLog) -> Result<Self> {
         let open = |generation| PageFile::open(directory, log, generation);
-        let files = (id_log.list_generations().map(open)).collect::<Result<Vec<_>>>()?;
+        let files = (id_log.list_generations().map(open)).collect::<Result<Arc<[_]>>>()?;
         remove_other_files(directory, log, &files)?;
         Ok(Self {
             log,
             files,
-            previous_files: Vec::new(),
+            previous_files: Arc::default(),
             frozen: None,
             spare_bytes: Vec::new(),
             active: PageBuffer {
@@ -92,12 +103,8 @@ impl PageStore {
         })
     }
 
-    pub fn files(&self) -> &[PageFile] {
+    pub fn files(&self) -> &Arc<[PageFile]> {
         &self.files
-    }
-
-    fn decode_page(&self, number: u64, bytes: &[u8]) -> Result<PageRecords> {
-        decode_id_page(bytes).map_err(|_| self.report_damage(number))
     }
 
     pub fn report_damage(&self, number: u64) -> StorageError {
@@ -110,8 +117,7 @@ impl PageStore {
         }
     }
 
-    /// Returns the pages that may hold a retained record, in ascending order.
-    pub fn list_retained_pages(&self) -> Vec<Range<u64>> {
+    pub fn list_retained_pages(&self) -> RetainedPages {
         let first_unwritten = self.frozen.as_deref().unwrap_or(&self.active).first_number;
         let written = self.files.iter().map(|file| file.pages.clone());
         let mut ranges: Vec<_> = written.collect();
@@ -123,7 +129,7 @@ impl PageStore {
             }
             is_adjacent
         });
-        ranges
+        RetainedPages(ranges)
     }
 
     #[inline]
@@ -154,15 +160,10 @@ impl PageStore {
     fn read_uncached_page(&self, number: u64) -> Result<PageRecords> {
         let page = self.active.get_page(number);
         if let Some(page) = page.or_else(|| self.frozen.as_ref()?.get_page(number)) {
-            return self.decode_page(number, page);
+            return decode_id_page(page).map_err(|_| self.report_damage(number));
         }
-        let mut records = Vec::new();
-        if let Some(file) = PageFile::find_file(&self.files, number) {
-            file.read_pages(number..number + 1, |_, page| {
-                self.decode_page(number, page)
-                    .map(|decoded| records = decoded)
-            })?;
-        }
+        let file = PageFile::find_file(&self.files, number);
+        let records = file.map_or(Ok(Vec::new()), |file| file.read_records(number))?;
         // No page is empty, and none of the permanent log expires.
         if records.is_empty() && self.log == IdLogKind::Permanent {
             return Err(self.report_damage(number));
@@ -194,7 +195,7 @@ impl PageStore {
     }
 
     pub fn finish_flush(&mut self, files: Vec<PageFile>) {
-        self.previous_files = std::mem::replace(&mut self.files, files);
+        self.previous_files = std::mem::replace(&mut self.files, files.into());
         if let Some(buffer) = self.frozen.take().and_then(Arc::into_inner) {
             self.spare_bytes = buffer.bytes;
         }

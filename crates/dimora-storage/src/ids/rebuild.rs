@@ -1,27 +1,34 @@
-//! Builds the shards of an id index from its log, in two parallel passes.
+//! Builds the runs of an id index from its log, in two parallel passes.
 //!
-//! The first checks each generation against its digest, and distributes its entries to one temporary
-//! file per shard. The second sorts each shard and removes its file. So the log is read once, and
+//! The first checks each generation against its digest, writes the trees of its time-ordered ids, and
+//! distributes its other entries to one temporary file per shard. The second sorts each shard and removes its file. So the log is read once, and
 //! the build needs no more disk space than its result. A crash leaves only files that no checkpoint
 //! lists, and the next start builds again.
 
-use dimora_ledger::Ledger;
+use std::ops::RangeInclusive;
+
+use dimora_ledger::{IdLog, Ledger};
 use parking_lot::Mutex;
 
 use super::checkpoint::IdCheckpoint;
 use super::entry::{IdEntry, IdHash};
 use super::greatest_ids::GreatestIds;
+use super::key::IndexKey;
 use super::merge::{BASE_TIER, DELTA_TIER, SweepPolicy};
 use super::page_file::PageFile;
 use super::page_store::decode_keys;
 use super::spill::{BUFFER_BYTES, Spill};
+use super::trees::{FINAL_TIER, compute_period, write_trees};
 use crate::error::Result;
-use crate::index::{IndexContext, KeyHasher, Run, RunOutput, Shard};
+use crate::index::{IndexContext, KeyHasher, Run, RunOutput, Shard, TreeEntry};
 use crate::options::StoreOptions;
 use crate::worker::map_in_parallel;
 
 /// The entries whose hashes share these high bits are sorted at once: 47 MB at 1.5 billion ids.
 const PARTITION_BIT_COUNT: u8 = 8;
+
+/// A generation of the id log has fewer ids, so only one of the permanent log is sorted in parts.
+const MAX_TREE_ENTRY_COUNT: usize = 10_000_000;
 
 const FILE_TABLE_STEP: usize = 256;
 
@@ -35,6 +42,8 @@ pub(super) struct Rebuild<'a> {
     hasher: KeyHasher,
     ledger: &'a Ledger,
     files: &'a [PageFile],
+    /// For each file, the times of the ids that are no outliers.
+    periods: Vec<RangeInclusive<u64>>,
     open_page_number: u64,
     /// The pages of `files`. An entry is the low 32 bits of its hash and an index into them.
     page_count: u64,
@@ -49,9 +58,11 @@ impl<'a> Rebuild<'a> {
         context: &'a IndexContext,
         options: &'a StoreOptions,
         ledger: &'a Ledger,
+        id_log: &IdLog,
         files: &'a [PageFile],
-        open_page_number: u64,
     ) -> Self {
+        let starts = id_log.list_generations().map(|it| it.opened_at);
+        let times: Vec<_> = starts.chain([ledger.time()]).collect();
         let (mut first_indexes, mut page_count) = (Vec::new(), 0);
         for file in files {
             first_indexes.push(page_count);
@@ -67,7 +78,11 @@ impl<'a> Rebuild<'a> {
             file_table: sampled_indexes.map(find_file).collect(),
             ledger,
             files,
-            open_page_number,
+            periods: times
+                .windows(2)
+                .map(|it| compute_period(it[0], it[1]))
+                .collect(),
+            open_page_number: id_log.open_page_number(),
             page_count,
             first_indexes,
         }
@@ -91,6 +106,7 @@ impl<'a> Rebuild<'a> {
         let (runs, greatest_ids) = self.build_runs()?;
         checkpoint.runs = runs.iter().map(|run| run.descriptor).collect();
         checkpoint.indexed_page_count = open_number;
+        checkpoint.memtable_opened_at = self.ledger.time();
         checkpoint.greatest_ids = greatest_ids;
         Ok((runs, checkpoint))
     }
@@ -103,20 +119,27 @@ impl<'a> Rebuild<'a> {
         let spills = spills.collect::<Result<Vec<_>>>()?;
         tracing::info!(page_count = self.page_count, "building an id index");
         let greatest_ids = Mutex::new(GreatestIds::default());
-        map_in_parallel(uses_threads, (0..self.files.len()).collect(), |index| {
-            let file_ids = self.spill_file(index, &spills)?;
+        let trees = map_in_parallel(uses_threads, (0..self.files.len()).collect(), |index| {
+            let (trees, file_ids) = self.index_file(index, &spills)?;
             greatest_ids.lock().include_all(&file_ids);
-            Ok(())
+            Ok(trees)
         })?;
+        if spills.iter().all(Spill::is_empty) {
+            return Ok((trees.concat(), greatest_ids.into_inner()));
+        }
         let shards = Shard::list_all(bit_count).zip(spills).collect();
         let runs = map_in_parallel(uses_threads, shards, |(shard, spill)| {
             self.options.check_cancellation()?;
             self.write_shard(shard, &spill)
         })?;
-        Ok((runs.concat(), greatest_ids.into_inner()))
+        Ok((
+            [trees.concat(), runs.concat()].concat(),
+            greatest_ids.into_inner(),
+        ))
     }
 
-    fn spill_file(&self, file_index: usize, spills: &[Spill]) -> Result<GreatestIds> {
+    /// Returns the trees of a file and its greatest ids, and adds its other entries to `spills`.
+    fn index_file(&self, file_index: usize, spills: &[Spill]) -> Result<(Vec<Run>, GreatestIds)> {
         let file = &self.files[file_index];
         let mut buffers = vec![Vec::new(); 1 << PARTITION_BIT_COUNT];
         let flush_buffer = |partition: usize, buffer: &mut Vec<u8>| {
@@ -126,13 +149,19 @@ impl<'a> Rebuild<'a> {
             result
         };
         let mut greatest_ids = GreatestIds::default();
+        let (mut trees, mut tree_entries) = (Vec::new(), Vec::new());
         file.read_verified_pages(|number, page| {
             self.options.check_cancellation()?;
             let page_index = self.first_indexes[file_index] + (number - file.pages.start);
             let page_index = u32::try_from(page_index).map_err(|_| file.report_damage(number))?;
             for key in decode_keys(page, self.ledger).ok_or_else(|| file.report_damage(number))? {
                 greatest_ids.include_key(&key);
-                let hash = IdHash::compute(&self.hasher, &key).to_high_bits();
+                let key = IndexKey::compute(&self.hasher, &key);
+                if let Some(entry) = key.to_tree_entry(number) {
+                    tree_entries.push(entry);
+                    continue;
+                }
+                let hash = key.hash.to_high_bits();
                 let partition = Shard::select_index(hash, PARTITION_BIT_COUNT);
                 let entry = (hash << PARTITION_BIT_COUNT) | u64::from(page_index);
                 let buffer = &mut buffers[partition];
@@ -141,14 +170,26 @@ impl<'a> Rebuild<'a> {
                     flush_buffer(partition, buffer)?;
                 }
             }
+            if tree_entries.len() >= MAX_TREE_ENTRY_COUNT {
+                trees.extend(self.write_trees(file_index, std::mem::take(&mut tree_entries))?);
+            }
             Ok(())
         })?;
+        trees.extend(self.write_trees(file_index, tree_entries)?);
         for (partition, buffer) in buffers.iter_mut().enumerate() {
             if !buffer.is_empty() {
                 flush_buffer(partition, buffer)?;
             }
         }
-        Ok(greatest_ids)
+        Ok((trees, greatest_ids))
+    }
+
+    fn write_trees(&self, file_index: usize, mut entries: Vec<TreeEntry>) -> Result<Vec<Run>> {
+        entries.sort_unstable();
+        entries.dedup();
+        let outputs = [(); 2].map(|()| RunOutput::allocate(self.context, 0));
+        let (period, retain_until) = (&self.periods[file_index], self.files[file_index].pages.end);
+        write_trees(&entries, period, FINAL_TIER, &outputs, retain_until)
     }
 
     /// The newest pages form the delta. Its size differs by shard as it does after many sweeps, so

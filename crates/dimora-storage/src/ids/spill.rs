@@ -28,6 +28,10 @@ impl Spill {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.records.lock().1.is_empty()
+    }
+
     /// It counts the headers too, so it is never 0.
     pub fn estimate_entry_count(&self) -> u64 {
         self.records.lock().0 / 8

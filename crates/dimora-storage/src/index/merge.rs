@@ -27,6 +27,27 @@ pub(crate) trait EntryFormat: Send + 'static {
     }
 }
 
+/// Carries out a [`MergePlan`] on another thread.
+pub(crate) trait RunMerger: Send + 'static {
+    fn merge_runs(
+        &self,
+        plan: &MergePlan,
+        output: &RunOutput,
+        is_cancelled: &AtomicBool,
+    ) -> Result<Run>;
+}
+
+impl<F: EntryFormat> RunMerger for F {
+    fn merge_runs(
+        &self,
+        plan: &MergePlan,
+        output: &RunOutput,
+        is_cancelled: &AtomicBool,
+    ) -> Result<Run> {
+        plan.write_output(self, output, is_cancelled)
+    }
+}
+
 pub(crate) struct MergePlan {
     /// Oldest first. The output replaces those that have its shard, and the others stay.
     pub inputs: Vec<Run>,
@@ -78,7 +99,7 @@ impl MergePlan {
         replaced.map(|it| it.number).collect()
     }
 
-    pub(super) fn write_output<F: EntryFormat>(
+    fn write_output<F: EntryFormat>(
         &self,
         format: &F,
         output: &RunOutput,

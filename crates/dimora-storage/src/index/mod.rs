@@ -21,6 +21,8 @@ mod run_set;
 mod run_writer;
 mod shard;
 mod summary;
+mod tree;
+mod tree_writer;
 
 use std::sync::Arc;
 
@@ -31,13 +33,15 @@ pub(crate) use filter_lookup::FilterLookup;
 pub(crate) use flush::IndexFlush;
 use key_value_merge::{KeyValueFormat, MergeDamage, plan_merge};
 use memtable::Memtable;
-pub(crate) use merge::{EntryFormat, MergePlan};
+pub(crate) use merge::{EntryFormat, MergePlan, RunMerger};
 use parking_lot::Mutex;
 pub(crate) use run::{Run, RunDescriptor, remove_runs};
 pub(crate) use run_output::{IndexContext, RunOutput};
-pub(crate) use run_set::{RunFlush, RunSet};
+pub(crate) use run_set::RunSet;
 pub(crate) use run_writer::RunWriter;
 pub(crate) use shard::{MAX_SHARD_BIT_COUNT, Shard};
+pub(crate) use tree::{READ_BLOCK_COUNT, TreeEntry, TreeSummary, search_trees};
+pub(crate) use tree_writer::TreeWriter;
 
 use crate::error::Result;
 

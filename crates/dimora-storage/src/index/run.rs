@@ -6,7 +6,7 @@
 //!
 //! A run has all hashes or those of one shard, and only the second kind has a summary. A lookup of an
 //! absent key tests one filter: the summary's, or a bucket's from memory or from the file. A lookup of
-//! a present key reads one record as well.
+//! a present key reads one record as well. A run can also be a tree, whose format is in `tree.rs`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use super::filter_lookup::FilterLookup;
 use super::mapping::Mapping;
 use super::shard::Shard;
 use super::summary::Summary;
+use super::tree::TreeSummary;
 use crate::directory::DataDirectory;
 use crate::error::{IoContext, Result, StorageError};
 use crate::record::RecordFile;
@@ -41,6 +42,9 @@ pub(crate) struct RunDescriptor {
     /// Only the id index has shards, and its checkpoint stores them.
     #[borsh(skip)]
     pub shard: Shard,
+    /// The same holds for trees, which have blocks in place of buckets.
+    #[borsh(skip)]
+    pub tree: Option<TreeSummary>,
 }
 
 impl RunDescriptor {
@@ -234,6 +238,9 @@ impl Run {
     }
 
     pub fn verify_checksums(&self) -> Result<()> {
+        if self.descriptor.tree.is_some() {
+            return self.verify_tree();
+        }
         self.verify_buckets(0..self.descriptor.bucket_count)?;
         if !self.descriptor.shard.is_whole() {
             Summary::read(&self.file, &self.descriptor)?;

@@ -8,6 +8,7 @@ use super::run_writer::RunWriter;
 use super::shard::Shard;
 use crate::directory::DataDirectory;
 use crate::error::Result;
+use crate::record::RecordFile;
 
 /// What the indexes of one data directory share.
 #[derive(Clone)]
@@ -42,7 +43,21 @@ impl RunOutput {
     }
 
     pub fn create_writer(&self, shard: Shard, entry_count: u64) -> Result<RunWriter> {
-        RunWriter::create(&self.context.directory, self.number, shard, entry_count)
+        Ok(RunWriter::new(
+            self.create_file()?,
+            self.number,
+            shard,
+            entry_count,
+        ))
+    }
+
+    pub(super) fn create_file(&self) -> Result<RecordFile> {
+        let directory = self.directory();
+        directory.create_file(&directory.run_names.format_name(self.number))
+    }
+
+    pub(super) fn number(&self) -> u64 {
+        self.number
     }
 
     pub fn directory(&self) -> &DataDirectory {

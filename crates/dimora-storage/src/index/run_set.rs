@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::merge::{EntryFormat, MergePlan};
+use super::merge::{MergePlan, RunMerger};
 use super::run::{Filter, Run, RunDescriptor, remove_runs};
 use super::run_output::{IndexContext, RunOutput, load_filter};
 use super::shard::Shard;
@@ -132,9 +132,9 @@ impl RunSet {
 
     /// Installs the finished merges. For each idle worker, `plan_merge` may return a merge that
     /// replaces no busy run.
-    pub fn advance_merges<F: EntryFormat>(
+    pub fn advance_merges<M: RunMerger>(
         &mut self,
-        plan_merge: impl Fn(&Self) -> Option<(MergePlan, F)>,
+        plan_merge: impl Fn(&Self) -> Option<(MergePlan, M)>,
     ) -> Result<()> {
         for index in 0..self.merge_slots.len() {
             if let Some(merge) = &self.merge_slots[index].running {
@@ -145,13 +145,13 @@ impl RunSet {
                 self.merge_slots[index].running = None;
                 self.install_merge(replaced_numbers, result?);
             }
-            self.merge_slots[index].running = plan_merge(self).map(|(plan, format)| {
+            self.merge_slots[index].running = plan_merge(self).map(|(plan, merger)| {
                 let (output, is_cancelled) = (self.allocate_output(), self.is_cancelled.clone());
                 RunningMerge {
                     replaced_numbers: plan.list_replaced_numbers(),
                     shard: plan.shard,
                     output: (self.merge_slots[index].worker)
-                        .submit(move || plan.write_output(&format, &output, &is_cancelled)),
+                        .submit(move || merger.merge_runs(&plan, &output, &is_cancelled)),
                 }
             });
         }

@@ -8,10 +8,10 @@ use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::record::{FILE_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+pub(super) const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// A log sync may have to wait for all dirty data of the file system, so this bounds its delay.
-const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+pub(super) const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 
 pub(crate) struct RunWriter {
     file: RecordFile,
@@ -26,17 +26,24 @@ pub(crate) struct RunWriter {
 }
 
 /// Bytes that wait to be written at `offset`.
-struct OutputRegion {
-    offset: u64,
-    buffer: Vec<u8>,
+pub(super) struct OutputRegion {
+    pub offset: u64,
+    pub buffer: Vec<u8>,
 }
 
 impl OutputRegion {
-    fn end(&self) -> u64 {
+    pub fn new(offset: u64) -> Self {
+        Self {
+            offset,
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn end(&self) -> u64 {
         self.offset + self.buffer.len() as u64
     }
 
-    fn flush(&mut self, file: &RecordFile) -> Result<()> {
+    pub fn flush(&mut self, file: &RecordFile) -> Result<()> {
         file.write_at(self.offset, &self.buffer)?;
         self.offset = self.end();
         self.buffer.clear();
@@ -46,16 +53,10 @@ impl OutputRegion {
 
 impl RunWriter {
     /// `entry_count` is an estimate.
-    pub fn create(
-        directory: &DataDirectory,
-        number: u64,
-        shard: Shard,
-        entry_count: u64,
-    ) -> Result<Self> {
-        let file = directory.create_file(&directory.run_names.format_name(number))?;
+    pub(super) fn new(file: RecordFile, number: u64, shard: Shard, entry_count: u64) -> Self {
         let bucket_count = compute_bucket_count(shard, entry_count);
         let data_offset = get_bucket_offset(bucket_count);
-        Ok(Self {
+        Self {
             descriptor: RunDescriptor {
                 number,
                 salt: file.salt,
@@ -65,23 +66,18 @@ impl RunWriter {
                 tier: 0,
                 retain_until: 0,
                 shard,
+                tree: None,
             },
             file,
             bucket_index: 0,
             bucket: Bucket::default(),
             bucket_entries: Vec::new(),
-            bucket_output: OutputRegion {
-                offset: get_bucket_offset(0),
-                buffer: Vec::new(),
-            },
-            data_output: OutputRegion {
-                offset: data_offset,
-                buffer: Vec::new(),
-            },
+            bucket_output: OutputRegion::new(get_bucket_offset(0)),
+            data_output: OutputRegion::new(data_offset),
             synced_offset: data_offset,
             summary: (!shard.is_whole())
                 .then(|| SummaryBuilder::new(entry_count << shard.bit_count, data_offset)),
-        })
+        }
     }
 
     #[inline]

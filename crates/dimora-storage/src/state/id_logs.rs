@@ -93,7 +93,10 @@ impl PerLog<IdIndex> {
 
     /// The previous flush must have been finished.
     pub fn start_flush(&mut self, ledger: &Ledger) -> PerLog<IdFlush> {
-        let mut start_flush = |log| self.get_mut(log).start_flush(get_id_log(ledger, log));
+        let mut start_flush = |log| {
+            self.get_mut(log)
+                .start_flush(get_id_log(ledger, log), ledger.time())
+        };
         PerLog {
             window: start_flush(IdLogKind::Window),
             permanent: start_flush(IdLogKind::Permanent),

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use dimora_types::{IdLogKind, SignedProposal};
+use dimora_types::{IdLogKind, SignedProposal, TransferId};
 
 use super::checkpoint::Checkpoint;
 use super::history_checkpoint::HistoryCheckpoint;
@@ -16,14 +16,13 @@ use super::history_chunk::AccountTail;
 use super::id_logs::PerLog;
 use crate::directory::{DataDirectory, read_either_copy};
 use crate::error::{Result, tolerate_damage};
-use crate::ids::GreatestIds;
 use crate::index::RunDescriptor;
 use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, get_run_names};
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
 
 /// The secret, the runs, the indexed page count and the greatest ids. The index is built again, since
 /// these runs lack the order that sweeps need, and a large one has no filter that fits in memory.
-type UnshardedIndex = (u128, Vec<RunDescriptor>, u64, GreatestIds);
+type UnshardedIndex = (u128, Vec<RunDescriptor>, u64, Vec<Option<TransferId>>);
 
 #[derive(BorshDeserialize)]
 struct CheckpointVersion1 {

@@ -281,10 +281,9 @@ fn a_merge_in_an_outage_that_passes_every_probe_loses_no_history() {
     assert!(store.reader.is_history_incomplete(), "no merge has run");
     (names.iter()).for_each(|name| disk.fail_reads(name, 0));
     assert_eq!(count_lost_entries(&script, &store.reader), 0);
-    assert!(
-        list_files(&disk, ".run").len() < 25,
-        "the merges have ended"
-    );
+    let mut run_names = list_files(&disk, ".run");
+    run_names.retain(|name| name.starts_with("history"));
+    assert!(run_names.len() < 16, "the merges have ended");
     assert_eq!(list_files(&disk, ".tmp"), [""; 0]);
 }
 

@@ -11,10 +11,12 @@ use dimora_storage::*;
 use dimora_types::*;
 
 use crate::script::certify_header;
+use crate::time_ordered_ids::build_ordered_id;
 
 const SEED_COUNT: u64 = 8;
 const BLOCK_COUNT: usize = 80;
 const BANK_COUNT: u32 = 3;
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
 
 struct ExpectedBlock {
     block: Arc<Block>,
@@ -22,12 +24,30 @@ struct ExpectedBlock {
     state_hash: Digest,
 }
 
+/// Returns a version 7 UUID that is on time, reordered, old, ahead or in one crowded millisecond, or
+/// else a random id.
+fn draw_mixed_id(time: Timestamp, random: &mut Random) -> TransferId {
+    let id_time = match random.draw_range(0..=11) {
+        0 | 1 => return TransferId(random.draw_bytes()),
+        2 => time.0 - random.draw_range(0..=600_000),
+        3 => time.0 + random.draw_range(0..=200_000),
+        4 => START_TIME.0 + 100_000,
+        5..=8 => time.0 - random.draw_range(0..=3000),
+        _ => time.0,
+    };
+    build_ordered_id(id_time, random.draw_u64())
+}
+
 /// A third of the transfers repeat an id, and the gaps between blocks let generations expire.
-fn generate_blocks(cluster: &TestCluster, random: &mut Random) -> Vec<ExpectedBlock> {
+fn generate_blocks(
+    cluster: &TestCluster,
+    has_mixed_ids: bool,
+    random: &mut Random,
+) -> Vec<ExpectedBlock> {
     let (mut ledger, mut model) = (Ledger::new(&cluster.file), MemoryStore::default());
     let mut sent = vec![Vec::<Transfer>::new(); BANK_COUNT as usize];
     let mut blocks = Vec::<ExpectedBlock>::new();
-    let mut time = Timestamp(1_800_000_000_000);
+    let mut time = START_TIME;
     let undated_share = random.choose_value(&[0.0, 0.3, 1.0]);
     let has_ordered_ids = random.draw_bool(0.25);
     for _ in 0..BLOCK_COUNT {
@@ -47,12 +67,17 @@ fn generate_blocks(cluster: &TestCluster, random: &mut Random) -> Vec<ExpectedBl
                     continue;
                 }
                 let id = match has_ordered_ids {
+                    _ if has_mixed_ids => draw_mixed_id(time, random),
                     true => TransferId::from(earlier.len() as u128 + 1),
                     false => TransferId(random.draw_bytes()),
                 };
                 let mut transfer = Transfer::new(id, payee, Amount(1), Currency::EUR, time);
                 transfer.repeat_checks.is_undated = random.draw_bool(undated_share);
                 transfer.is_two_phase = random.draw_bool(0.03);
+                // Its record outlasts its generation, so the ledger copies it forward.
+                if has_mixed_ids && random.draw_bool(0.02) {
+                    transfer.created_at = Timestamp(time.0 + 3 * 86_400_000);
+                }
                 earlier.push(transfer.clone());
                 transfers.push(transfer);
             }
@@ -170,14 +195,14 @@ fn copy_backup(disk: SimulatedDisk, cluster: &TestCluster, scope: BackupScope) -
     target
 }
 
-fn check_seed(seed: u64) {
+fn check_seed(seed: u64, has_mixed_ids: bool) {
     println!("seed {seed}");
     let random = &mut Random::new(seed);
     let cluster = TestCluster::from_spec(ClusterSpec {
         id_window_s: random.choose_value(&[2, 10, 40, 3600]),
         ..TestCluster::build_spec(4, BANK_COUNT)
     });
-    let blocks = generate_blocks(&cluster, random);
+    let blocks = generate_blocks(&cluster, has_mixed_ids, random);
     let mut disk = SimulatedDisk::default();
     let mut height = 0;
     // Without block 1 only a peer can replace a page, and a backup leaves out damaged ones.
@@ -213,5 +238,10 @@ fn check_seed(seed: u64) {
 
 #[test]
 fn outcomes_match_the_model_after_restarts_power_losses_and_damage() {
-    (0..SEED_COUNT).for_each(check_seed);
+    (0..SEED_COUNT).for_each(|seed| check_seed(seed, false));
+}
+
+#[test]
+fn outcomes_match_the_model_with_time_ordered_and_random_ids() {
+    (0..SEED_COUNT).for_each(|seed| check_seed(seed, true));
 }

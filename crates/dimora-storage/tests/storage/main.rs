@@ -31,4 +31,5 @@ mod pruned_rebuild;
 mod request_index;
 mod restore;
 mod script;
+mod time_ordered_ids;
 mod verify;

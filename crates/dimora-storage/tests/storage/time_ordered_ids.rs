@@ -1,0 +1,307 @@
+//! A time-ordered id is found by the time in its own bytes, and a new one costs nothing for the past.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use dimora_ledger::testing::{IdPreload, TestCluster};
+use dimora_sim::{Random, SimulatedDisk};
+use dimora_storage::testing::preload_ids;
+use dimora_storage::*;
+use dimora_types::*;
+
+use crate::faulty_disk::FaultyDisk;
+use crate::script::{create_options, flip_bit, list_files, read_file};
+
+const START_MS: u64 = 1_800_000_000_000;
+const DAY_MS: u64 = 86_400_000;
+const TREE_BLOCK_BYTES: usize = 4096;
+
+/// Returns a UUID of version 7.
+pub fn build_ordered_id(time_ms: u64, number: u64) -> TransferId {
+    let high_half = (time_ms << 16) | 0x7000;
+    let low_half = (1 << 63) | (number & (u64::MAX >> 2));
+    ((u128::from(high_half) << 64) | u128::from(low_half)).into()
+}
+
+fn build_ids(times_ms: Range<u64>) -> Vec<TransferId> {
+    times_ms.map(|time| build_ordered_id(time, 0)).collect()
+}
+
+/// Bank 1 and bank 2 pay bank 3, in one block per second.
+struct Fixture {
+    cluster: TestCluster,
+    disk: FaultyDisk,
+    options: StoreOptions,
+    preload: IdPreload,
+}
+
+impl Fixture {
+    /// Each block is followed by a flush.
+    fn create(preloaded_count: u64) -> Self {
+        let cluster = TestCluster::new(4, 3);
+        let mut preload = IdPreload::new(&cluster.file, preloaded_count, Timestamp(START_MS));
+        preload.is_time_ordered = true;
+        let options = StoreOptions {
+            segment_bytes: 1 << 30,
+            checkpoint_transfer_count: 1,
+            id_memtable_record_count: 1,
+            startup_verification_bytes: 0,
+            ..create_options()
+        };
+        let disk = SimulatedDisk::default();
+        let shared_disk: Arc<dyn Disk> = Arc::new(disk.clone());
+        preload_ids(&shared_disk, &cluster.file, &preload, &options).unwrap();
+        Self {
+            cluster,
+            disk: FaultyDisk::new(disk),
+            options,
+            preload,
+        }
+    }
+
+    fn open_store(&self) -> Result<Store, StorageError> {
+        let disk = Arc::new(self.disk.clone());
+        Store::open(disk, &self.cluster.file, self.options.clone())
+    }
+
+    /// Returns a block in which `payer` sends `ids`, all created at the block's time.
+    fn build_block(&self, store: &Store, payer: u32, ids: &[TransferId]) -> Arc<Block> {
+        let height = store.reader.get_last_height();
+        let time = Timestamp(START_MS + 1000 * height);
+        let sign_chunk = |ids: &[TransferId]| {
+            let build =
+                |id: &TransferId| Transfer::new(*id, BankId(3), Amount(1), Currency::EUR, time);
+            let operation = Operation::Transfers(ids.iter().map(build).collect());
+            (self.cluster).sign_request(Submitter::Bank(BankId(payer)), &operation)
+        };
+        let parent = store.reader.read_block(height).unwrap();
+        let requests = ids.chunks(1000).map(sign_chunk).collect();
+        Arc::new(self.cluster.build_block(parent.as_ref(), time, requests))
+    }
+
+    /// Returns how many of `ids` are no duplicates.
+    fn send_ids(
+        &self,
+        store: &mut Store,
+        payer: u32,
+        ids: &[TransferId],
+    ) -> Result<usize, StorageError> {
+        let block = self.build_block(store, payer, ids);
+        store.writer.commit(&GroupCommit {
+            blocks: vec![block.clone()],
+            ..GroupCommit::default()
+        })?;
+        let executed = store.executor.execute(&block)?;
+        store.executor.finish_block()?;
+        let count_new = |request: &RequestOutcome| match &request.outcome {
+            Outcome::Transfers(results) => results.iter().filter(|it| !it.is_duplicate).count(),
+            outcome => panic!("unexpected outcome {outcome:?}"),
+        };
+        Ok(executed.outcomes.iter().map(count_new).sum())
+    }
+
+    /// Returns the bytes that the lookups of `ids` read.
+    fn measure_lookups(&self, store: &Store, payer: u32, ids: &[TransferId]) -> usize {
+        let block = self.build_block(store, payer, ids);
+        let previous_bytes = self.disk.get_read_bytes();
+        store.executor.get_preparer().prepare_block(&block);
+        self.disk.get_read_bytes() - previous_bytes
+    }
+
+    fn list_preloaded_ids(&self, payer: u32, preloaded_count: u64) -> Vec<TransferId> {
+        let keys = (0..preloaded_count).map(|index| self.preload.get_key(index));
+        let own_keys = keys.filter(|key| key.payer == BankId(payer));
+        own_keys.map(|key| key.id).collect()
+    }
+
+    fn list_id_runs(&self) -> Vec<String> {
+        let mut names = list_files(&self.disk.inner, ".run");
+        names.retain(|name| name.starts_with("index"));
+        names
+    }
+}
+
+/// A filter has to be read before it is in memory.
+#[test]
+fn a_start_reads_as_much_with_ten_times_the_ids() {
+    let measure_start = |preloaded_count| {
+        let fixture = Fixture::create(preloaded_count);
+        drop(fixture.open_store().unwrap());
+        fixture.disk.get_read_bytes()
+    };
+    assert_eq!(measure_start(20_000), measure_start(200_000));
+}
+
+#[test]
+fn new_ids_read_nothing_beside_old_and_future_ids_of_another_bank() {
+    let fixture = Fixture::create(20_000);
+    let store = &mut fixture.open_store().unwrap();
+    let old_ids = fixture.list_preloaded_ids(2, 20_000);
+    assert_eq!(fixture.send_ids(store, 2, &old_ids).unwrap(), 0);
+    let future_ids = build_ids(START_MS..START_MS + 20_000);
+    assert_eq!(fixture.send_ids(store, 2, &future_ids).unwrap(), 20_000);
+    let random_ids = Vec::from_iter((1..1000).map(|it: u128| it.reverse_bits().into()));
+    assert_eq!(fixture.send_ids(store, 1, &random_ids).unwrap(), 999);
+
+    let mut new_ids = build_ids(START_MS + 3000..START_MS + 4000);
+    new_ids.reverse();
+    assert_eq!(fixture.measure_lookups(store, 1, &new_ids), 0);
+    assert!(fixture.measure_lookups(store, 2, &old_ids) > 100 * TREE_BLOCK_BYTES);
+    assert_eq!(fixture.send_ids(store, 1, &new_ids).unwrap(), 1000);
+}
+
+/// A slow entry node delivers every second id after a flush of the later ones.
+#[test]
+fn reordered_ids_read_only_the_leaves_of_their_time() {
+    let fixture = Fixture::create(200_000);
+    let store = &mut fixture.open_store().unwrap();
+    let ids = build_ids(START_MS..START_MS + 2000);
+    let [early_ids, late_ids] =
+        [1, 0].map(|start| Vec::from_iter(ids[start..].iter().step_by(2).copied()));
+    assert_eq!(fixture.send_ids(store, 1, &early_ids).unwrap(), 1000);
+    // The flushed tree has a root and four leaves.
+    assert_eq!(
+        fixture.measure_lookups(store, 1, &late_ids),
+        5 * TREE_BLOCK_BYTES
+    );
+    assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 1000);
+    assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 0);
+}
+
+/// A tree has three levels from 65,026 entries on, and the entries of one millisecond span many leaves.
+#[test]
+fn every_id_is_found_in_a_tree_of_any_height() {
+    for id_count in [1, 255, 256, 510, 255 * 255, 255 * 255 + 1, 70_000] {
+        let fixture = Fixture::create(0);
+        let store = &mut fixture.open_store().unwrap();
+        let build_id = |number| build_ordered_id(START_MS + number / 3000, number);
+        let ids = Vec::from_iter((0..id_count).map(build_id));
+        assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), ids.len());
+        assert_eq!(fixture.list_id_runs().len(), 1);
+        let other_ids = (0..100).map(|number| build_ordered_id(START_MS, id_count + number));
+        let ids = Vec::from_iter(ids.into_iter().chain(other_ids));
+        assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 100);
+    }
+}
+
+/// Each repeat under a later date writes the record again, in another page. A merged tree then has
+/// more entries for the id than a leaf holds.
+#[test]
+fn the_newest_of_many_versions_of_an_old_id_is_found() {
+    for id_memtable_record_count in [1, 3000] {
+        let mut fixture = Fixture::create(0);
+        fixture.options.id_memtable_record_count = id_memtable_record_count;
+        let store = &mut fixture.open_store().unwrap();
+        let repeated_id = build_ordered_id(START_MS - DAY_MS, 0);
+        for height in 0..700 {
+            let time_ms = START_MS + 1000 * height;
+            let mut ids = build_ids(time_ms..time_ms + 120);
+            ids.push(repeated_id);
+            let expected_count = 120 + usize::from(height == 0);
+            assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), expected_count);
+            let records = store.executor.find_records(repeated_id, 1..2).unwrap();
+            let expected = Timestamp(time_ms).saturating_add(fixture.cluster.file.id_window());
+            assert_eq!(records[0].1.retain_until, expected, "block {height}");
+        }
+        assert!(fixture.list_id_runs().len() < 80, "the trees are merged");
+    }
+}
+
+/// Each block has ids of its own time and outliers, so both kinds of tree are merged.
+#[test]
+fn a_power_loss_during_a_rebuild_a_flush_or_a_merge_loses_no_id() {
+    let build_block_ids = |height| {
+        let time_ms = START_MS + 1000 * height;
+        let starts = [time_ms - DAY_MS, time_ms, time_ms + DAY_MS];
+        starts.map(|start| build_ids(start..start + 40)).concat()
+    };
+    let fixture = Fixture::create(1000);
+    let disk = &fixture.disk.inner;
+    (fixture.list_id_runs().iter()).for_each(|name| disk.remove_file(name).unwrap());
+    disk.sync_directory().unwrap();
+    let image = disk.copy_image();
+    for operation_count in (0..).step_by(5) {
+        disk.restore_image(image.clone());
+        disk.schedule_failure(operation_count);
+        let result = fixture.open_store().and_then(|mut store| {
+            (0..20).try_for_each(|it| {
+                fixture
+                    .send_ids(&mut store, 1, &build_block_ids(it))
+                    .map(drop)
+            })
+        });
+        disk.clear_failure();
+        disk.lose_power(&mut Random::new(operation_count));
+        let store = &mut fixture.open_store().unwrap();
+        let mut ids = fixture.list_preloaded_ids(1, 1000);
+        ids.extend((0..=store.reader.get_last_height()).flat_map(build_block_ids));
+        assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 120);
+        if result.is_ok() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_tree_hides_no_id() {
+    let fixture = Fixture::create(4000);
+    let (disk, ids) = (&fixture.disk.inner, fixture.list_preloaded_ids(1, 4000));
+    let image = disk.copy_image();
+    let name = fixture.list_id_runs().remove(0);
+    let size_bytes = read_file(disk, &name).len();
+    assert_eq!(
+        size_bytes,
+        4 * TREE_BLOCK_BYTES,
+        "a header, two leaves and a root"
+    );
+    for offset in (0..size_bytes).filter(|it| it % TREE_BLOCK_BYTES < 48 || it % 97 == 0) {
+        disk.restore_image(image.clone());
+        flip_bit(disk, &name, offset);
+        let store = &mut fixture.open_store().unwrap();
+        assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 0);
+    }
+}
+
+/// No lookup reads the damaged tree before the merge does.
+#[test]
+fn a_merge_that_meets_damage_drops_no_id() {
+    let fixture = Fixture::create(0);
+    let store = &mut fixture.open_store().unwrap();
+    let ids = build_ids(START_MS..START_MS + 2000);
+    for (index, chunk) in ids.chunks(100).enumerate() {
+        assert_eq!(fixture.send_ids(store, 1, chunk).unwrap(), 100);
+        if index == 0 {
+            flip_bit(
+                &fixture.disk.inner,
+                &fixture.list_id_runs()[0],
+                TREE_BLOCK_BYTES + 100,
+            );
+        }
+    }
+    assert_eq!(store.reader.get_damage_count(), 1);
+    assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 0);
+}
+
+#[test]
+fn an_operators_search_that_meets_damage_rebuilds_the_index_and_is_answered() {
+    for id in [build_ordered_id(START_MS, 0), TransferId([0xab; 16])] {
+        let mut fixture = Fixture::create(0);
+        let mut ids = build_ids(START_MS + 1..START_MS + 200);
+        ids.insert(0, id);
+        fixture
+            .send_ids(&mut fixture.open_store().unwrap(), 1, &ids)
+            .unwrap();
+        // This block is after the last checkpoint, so the rebuild has to execute it again.
+        fixture.options.checkpoint_transfer_count = u64::MAX;
+        let store = &mut fixture.open_store().unwrap();
+        fixture.send_ids(store, 2, &[id]).unwrap();
+        for name in fixture.list_id_runs() {
+            for offset in (0..read_file(&fixture.disk.inner, &name).len()).step_by(13) {
+                flip_bit(&fixture.disk.inner, &name, offset);
+            }
+        }
+        assert_eq!(store.executor.find_records(id, 1..4).unwrap().len(), 2);
+        assert_eq!(store.reader.get_damage_count(), 1);
+        assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 0);
+    }
+}
