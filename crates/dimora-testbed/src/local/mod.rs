@@ -202,6 +202,11 @@ impl ClusterUnderTest for LocalCluster {
                 self.unexpected_exits.push(description);
             }
         }
+        let heights = self.nodes.iter().filter_map(NodeProcess::get_status);
+        let cluster_height = heights.map(|status| status.block_height).max();
+        for node in &mut self.nodes {
+            node.measure_rejoin(cluster_height.unwrap_or(0));
+        }
         self.apply_suspensions();
         if has_exit || voters != list_voters(&self.nodes) {
             self.update_fault_log();

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use dimora_types::{ReplicaStatus, Role};
+use dimora_types::{Height, ReplicaStatus, Role};
 use rustix::process::Signal;
 
 use crate::child::ChildProcess;
@@ -19,12 +19,16 @@ use crate::thread_usage::ThreadMeter;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A status that is older than this is from a node that is paused or deadlocked.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
+/// A voting node has rejoined once it has executed all but this many of the cluster's blocks.
+const MAX_REJOINED_LAG: Height = 50;
 
 struct Incarnation {
     process: ChildProcess,
     reports: Receiver<NodeReport>,
     status: Option<(Instant, Box<ReplicaStatus>)>,
     has_voted: bool,
+    /// The start of a process that began during the load, until it has rejoined.
+    rejoining_since: Option<Instant>,
     is_suspended: bool,
     usage: ProcessUsage,
     sent_bytes: u64,
@@ -71,6 +75,20 @@ impl NodeProcess {
         (received_at.elapsed() < MAX_STATUS_AGE).then_some(status)
     }
 
+    /// Extends `rejoin_ms` until the node votes near `cluster_height`.
+    pub fn measure_rejoin(&mut self, cluster_height: Height) {
+        let has_rejoined = self.get_status().is_some_and(|status| {
+            status.role == Role::Voting && status.block_height + MAX_REJOINED_LAG >= cluster_height
+        });
+        if let Some(incarnation) = &mut self.incarnation
+            && let Some(start) = incarnation.rejoining_since
+        {
+            let longest_ms = self.past_usage.rejoin_ms.get_or_insert(0.0);
+            *longest_ms = longest_ms.max(start.elapsed().as_millis() as f64);
+            incarnation.rejoining_since.take_if(|_| has_rejoined);
+        }
+    }
+
     /// Does nothing if the node is running.
     pub fn start(&mut self) -> Result<()> {
         if self.is_running() {
@@ -91,6 +109,7 @@ impl NodeProcess {
             reports,
             status: None,
             has_voted: false,
+            rejoining_since: self.thread_meter.is_some().then(Instant::now),
             is_suspended: false,
             usage,
             sent_bytes: 0,

@@ -53,6 +53,7 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
     let detection_ms = find_max(view_ends().filter_map(|it| it.detection_ms));
     let resume_ms = find_max_resume_ms(outages);
     let rss_mib = find_max(report.nodes.iter().map(|node| node.peak_rss_mib));
+    let rejoin_ms = find_max(report.nodes.iter().filter_map(|node| node.rejoin_ms));
     for (key, limit, actual) in [
         (
             "max_false_replacements",
@@ -89,6 +90,7 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
             expect.max_refusal_ms,
             find_max(outages.iter().map(get_refusal_ms)),
         ),
+        ("max_rejoin_ms", expect.max_rejoin_ms, rejoin_ms),
         ("max_rss_mib", expect.max_rss_mib, rss_mib),
         ("max_node_cores", expect.max_node_cores, report.node_cores),
         (

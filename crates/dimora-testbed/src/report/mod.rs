@@ -127,6 +127,8 @@ pub struct NodeUsage {
     pub peak_rss_mib: f64,
     pub sent_bytes: u64,
     pub disk_bytes: u64,
+    /// The longest time from a start during the load until the node votes and is up to date.
+    pub rejoin_ms: Option<f64>,
     pub threads: Vec<ThreadUsage>,
 }
 

@@ -126,6 +126,10 @@ impl Display for Report {
         self.quorum_outages
             .iter()
             .try_for_each(|it| write_row("no quorum", it))?;
+        for node in self.nodes.iter().filter(|node| node.rejoin_ms.is_some()) {
+            let (index, duration) = (node.index, format_optional_ms(node.rejoin_ms));
+            write_row("rejoin", &format_args!("node {index} after {duration}"))?;
+        }
         let duration_s = self.timeline.len().max(1) as f64;
         if !self.nodes.is_empty() {
             let sum = |get: fn(&NodeUsage) -> f64| self.nodes.iter().map(get).sum::<f64>();

@@ -25,6 +25,8 @@ pub struct Expect {
     pub max_resume_ms: Option<Quantity>,
     /// Limits the time from the loss of the quorum to the first refusal that a bank gets.
     pub max_refusal_ms: Option<Quantity>,
+    /// Limits each node's `rejoin_ms`.
+    pub max_rejoin_ms: Option<Quantity>,
     pub max_rss_mib: Option<Quantity>,
     /// Limits `node_cores`.
     pub max_node_cores: Option<Quantity>,
