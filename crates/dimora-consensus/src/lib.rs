@@ -36,4 +36,4 @@ pub use api::*;
 pub use config::*;
 pub use journal::JournalRecord;
 pub use replica::{Inspection, Replica, ReplicaOptions, TableSizes};
-pub use sync::{MAX_BLOCK_FETCH_COUNT, MAX_QUEUED_RANGE_COUNT};
+pub use sync::MAX_QUEUED_RANGE_COUNT;

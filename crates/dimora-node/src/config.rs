@@ -87,7 +87,7 @@ impl NodeConfig {
             log_format: LogFormat::default(),
             bank_limits: BankLimits::default(),
             machine_scale: derive_machine_scale(core_count),
-            catch_up_bytes_per_s: 64 << 20,
+            catch_up_bytes_per_s: 100 << 20,
             client_thread_count: derive_client_thread_count(core_count, node_count),
             link_thread_count: derive_link_thread_count(core_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),

@@ -13,6 +13,7 @@ use dimora_types::{
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
 
+use crate::catch_up_budget::CatchUpBudget;
 use crate::entry_watch::EntryWatch;
 use crate::error::NodeError;
 use crate::founding::FoundingGate;
@@ -47,6 +48,7 @@ pub struct Context {
     pub replied_height: AtomicU64,
     pub entry_watch: EntryWatch,
     pub repair_inbox: RepairInbox,
+    pub catch_up_budget: CatchUpBudget,
     pub founding: FoundingGate,
     /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.
     pub core_events: mpsc::UnboundedSender<CoreEvent>,

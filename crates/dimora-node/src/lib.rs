@@ -15,6 +15,7 @@
 //! order.
 
 mod banks;
+mod catch_up_budget;
 mod config;
 mod config_file;
 mod connection_pool;

@@ -13,6 +13,7 @@ use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
 
 use crate::banks::{BankService, ReceiptDispatcher, Shards};
+use crate::catch_up_budget::CatchUpBudget;
 use crate::config::NodeConfig;
 use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
@@ -145,6 +146,7 @@ impl Node {
             replied_height: Default::default(),
             entry_watch: Default::default(),
             repair_inbox: Default::default(),
+            catch_up_budget: CatchUpBudget::new(config.catch_up_bytes_per_s),
             founding: FoundingGate::new(core.is_awaiting_founding()),
             core_events,
         });
@@ -180,7 +182,6 @@ impl Node {
             block_server: BlockServer::spawn(
                 &accept_runtime,
                 &context,
-                &config,
                 store.reader.clone(),
                 outbound.clone(),
             ),

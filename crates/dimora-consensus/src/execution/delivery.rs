@@ -24,6 +24,9 @@ const MIN_KEPT_PROPOSAL_COUNT: Height = 256;
 const RECENT_BLOCK_COUNT: usize = 192;
 const RECENT_BLOCK_BYTES: usize = 32 << 20;
 
+/// The last blocks, whose mean size shows a rise of the load.
+const MEAN_BLOCK_COUNT: usize = 16;
+
 #[derive(Debug)]
 pub struct Delivery {
     /// The proposal of the last block.
@@ -85,8 +88,23 @@ impl Delivery {
         self.committed_height() < self.tip.height + RECENT_BLOCK_COUNT as Height
     }
 
-    pub fn mean_block_bytes(&self) -> usize {
-        self.recent_bytes / self.recent.len().max(1)
+    /// Returns the mean size of the recent blocks, or that of the last few if the load has risen.
+    pub fn get_mean_block_bytes(&self) -> Option<usize> {
+        let sizes = self.recent.iter().rev().take(MEAN_BLOCK_COUNT);
+        let block_count = sizes.len();
+        let total_bytes: usize = sizes.map(|(_, size_bytes)| size_bytes).sum();
+        let last_mean_bytes = total_bytes.checked_div(block_count)?;
+        Some(last_mean_bytes.max(self.recent_bytes / self.recent.len()))
+    }
+
+    /// Returns how many blocks of the recent size a node keeps in memory for its peers.
+    pub fn estimate_recent_block_count(&self) -> Height {
+        let mean_bytes = self.recent_bytes / self.recent.len().max(1);
+        RECENT_BLOCK_COUNT.min(RECENT_BLOCK_BYTES / mean_bytes.max(1)) as Height
+    }
+
+    pub fn kept_proposal_count(&self) -> Height {
+        self.committed.kept_count()
     }
 
     pub fn find_proposal(&self, tip: Tip) -> Option<&Arc<SignedProposal>> {

@@ -27,7 +27,7 @@ pub use block_sync::MAX_QUEUED_RANGE_COUNT;
 use flow_control::{FlowControl, FlowControls, send_fetch};
 pub use forwarding::Forwarder;
 use repair::Repair;
-pub use server::{FetchServer, MAX_BLOCK_FETCH_COUNT};
+pub use server::FetchServer;
 
 #[derive(Debug)]
 pub struct Synchronizer {

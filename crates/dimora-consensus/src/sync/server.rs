@@ -13,7 +13,8 @@ use crate::lanes::{build_cut_certificate, build_tip_certificates};
 use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 
-pub const MAX_BLOCK_FETCH_COUNT: u16 = 32;
+/// The most blocks in one fetch.
+pub const MAX_BLOCK_FETCH_COUNT: u16 = 64;
 
 /// The same for a fetch that selects no batch.
 pub const MAX_PROPOSAL_FETCH_COUNT: u16 = 256;

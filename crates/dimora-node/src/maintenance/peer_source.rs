@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{Envelope, MAX_BLOCK_FETCH_COUNT, MAX_QUEUED_RANGE_COUNT, Recipient};
+use dimora_consensus::{Envelope, MAX_QUEUED_RANGE_COUNT, Recipient};
 use dimora_storage::RepairSource;
 use dimora_types::{
     BatchFilter, BlockCertificate, Digest, Fetch, FetchId, Height, NodeId, PeerMessage,
@@ -26,8 +26,11 @@ const MAX_RESPONSE_BYTES: usize = 192 << 20;
 /// Added to the size of each message, so that the limit also bounds their number.
 const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
 
+/// The most blocks in one fetch.
+const FETCH_BLOCK_COUNT: u16 = 32;
+
 /// A pipelined request takes several fetches, and leaves one entry of the peer's queue to the core.
-const MAX_PIPELINED_BLOCK_COUNT: u16 = (MAX_QUEUED_RANGE_COUNT as u16 - 1) * MAX_BLOCK_FETCH_COUNT;
+const MAX_PIPELINED_BLOCK_COUNT: u16 = (MAX_QUEUED_RANGE_COUNT as u16 - 1) * FETCH_BLOCK_COUNT;
 
 /// After a larger response the next request is one fetch, so that it still ends within its timeout.
 const MAX_PIPELINED_RESPONSE_BYTES: usize = 4 << 20;
@@ -142,7 +145,7 @@ impl<'a> PeerSource<'a> {
             current_block: None,
             first_request_block_count: 1,
             request_block_count: 1,
-            max_block_count: MAX_BLOCK_FETCH_COUNT,
+            max_block_count: FETCH_BLOCK_COUNT,
             has_timed_out: false,
         }
     }
@@ -176,7 +179,7 @@ impl<'a> PeerSource<'a> {
             false => std::mem::replace(&mut self.first_request_block_count, 1),
         };
         if self.check_response(|it| it.size_bytes > MAX_PIPELINED_RESPONSE_BYTES) {
-            self.request_block_count = self.request_block_count.min(MAX_BLOCK_FETCH_COUNT);
+            self.request_block_count = self.request_block_count.min(FETCH_BLOCK_COUNT);
         }
         let count = self
             .end_height
@@ -190,11 +193,11 @@ impl<'a> PeerSource<'a> {
             proposals: HashMap::new(),
             batches: HashMap::new(),
         });
-        for offset in (0..count).step_by(MAX_BLOCK_FETCH_COUNT.into()) {
+        for offset in (0..count).step_by(FETCH_BLOCK_COUNT.into()) {
             let message = PeerMessage::Fetch(Fetch::Blocks {
                 id: FetchId::default(),
                 first_height: first_height + offset,
-                count: MAX_BLOCK_FETCH_COUNT.min((count - offset) as u16),
+                count: FETCH_BLOCK_COUNT.min((count - offset) as u16),
                 filter: BatchFilter::default(),
             });
             (self.send)(&Envelope {
@@ -337,7 +340,7 @@ mod tests {
                 return;
             };
             let heights = *first_height..first_height + Height::from(*count);
-            assert!((1..=MAX_BLOCK_FETCH_COUNT).contains(count));
+            assert!((1..=FETCH_BLOCK_COUNT).contains(count));
             let request = inbox.response.lock().as_ref().unwrap().heights.clone();
             (requests.borrow_mut()).extend((request.start == heights.start).then_some(request));
             for block in heights.rev().map(|height| &blocks[height as usize - 1]) {

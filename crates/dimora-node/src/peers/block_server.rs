@@ -17,7 +17,6 @@ use tokio::time::sleep;
 
 use super::outbound::{OutboundLink, OutboundLinks};
 use super::send_queue::Frame;
-use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::monitor::limit::Limit;
 
@@ -49,24 +48,21 @@ struct RangeRequest {
 struct BlockSource {
     context: Arc<Context>,
     reader: Reader,
-    bytes_per_s: f64,
-    /// Holds the time at which the next turn may start. Waiters acquire it in FIFO order.
-    next_turn_at: Mutex<Instant>,
+    /// Held for each turn. Waiters acquire it in FIFO order.
+    turn: Mutex<()>,
 }
 
 impl BlockServer {
     pub fn spawn(
         runtime: &Handle,
         context: &Arc<Context>,
-        config: &NodeConfig,
         reader: Reader,
         outbound: Arc<OutboundLinks>,
     ) -> Self {
         let source = Arc::new(BlockSource {
             context: context.clone(),
             reader,
-            bytes_per_s: config.catch_up_bytes_per_s.max(1) as f64,
-            next_turn_at: Instant::now().into(),
+            turn: Mutex::default(),
         });
         runtime.spawn(source.clone().report_first_height());
         let create_queue = |peer| {
@@ -164,17 +160,18 @@ impl BlockSource {
         mut request: RangeRequest,
     ) -> Result<(), StorageError> {
         while !request.heights.is_empty() {
-            let mut next_turn_at = self.next_turn_at.lock().await;
-            if *next_turn_at > Instant::now() {
-                tokio::time::sleep_until((*next_turn_at).into()).await;
+            let turn_guard = self.turn.lock().await;
+            let budget = &self.context.catch_up_budget;
+            let delay = budget.get_delay();
+            if !delay.is_zero() {
+                sleep(delay).await;
             }
-            let (source, start) = (self.clone(), Instant::now());
+            let source = self.clone();
             let read = tokio::task::spawn_blocking(move || source.read_turn(request));
             let Ok(turn) = read.await else { return Ok(()) };
             let turn = turn?;
-            let duration = Duration::from_secs_f64(turn.cost_bytes as f64 / self.bytes_per_s);
-            *next_turn_at = start + duration;
-            drop(next_turn_at);
+            budget.charge_bytes(turn.cost_bytes);
+            drop(turn_guard);
 
             request = turn.remainder;
             for frame in turn.frames {

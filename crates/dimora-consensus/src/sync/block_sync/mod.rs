@@ -4,6 +4,7 @@
 //! peer can only be slow. A range that times out goes to another peer.
 
 mod proposal_search;
+mod range_size;
 mod ranges;
 mod sources;
 mod stall;
@@ -18,13 +19,15 @@ use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::tally::find_nth_highest;
 use proposal_search::{MAX_ATTESTED_DISTANCE, ProposalSearch};
+use range_size::{RangeLimits, RangeSizer};
 pub use sources::MAX_QUEUED_RANGE_COUNT;
 use sources::{BlockSources, RANGE_TIMEOUT};
 use stall::Stall;
 
-/// Ranges are fetched in parallel when f+1 peers are this many blocks ahead. Smaller gaps are filled
-/// from the peers' memory.
-const START_DISTANCE: Height = 64;
+/// Ranges are fetched in parallel when f+1 peers are ahead by half of what they keep in memory, from which
+/// smaller gaps are filled. That distance stays within these numbers of blocks.
+const MIN_START_DISTANCE: Height = 16;
+const MAX_START_DISTANCE: Height = 64;
 
 /// The state of the wait for the oldest range, or without one for the next block.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +40,7 @@ enum Wait {
 #[derive(Debug)]
 pub struct BlockSync {
     sources: BlockSources,
+    sizer: RangeSizer,
     search: ProposalSearch,
     stall: Stall,
     /// The height of the last block when the current timeout began, and the uptime then.
@@ -45,18 +49,24 @@ pub struct BlockSync {
     /// The block height that f+1 peers claim.
     target_height: Height,
     is_far_behind: bool,
+    /// Set from the start, and from being far behind, until the node votes and needs no range.
+    is_rejoining: bool,
+    needs_ranges: bool,
 }
 
 impl BlockSync {
     pub fn new(node_count: usize) -> Self {
         Self {
             sources: BlockSources::new(node_count),
+            sizer: RangeSizer::default(),
             search: ProposalSearch::default(),
             stall: Stall::new(node_count),
             waiting_height: 0,
             waiting_since: Duration::ZERO,
             target_height: 0,
             is_far_behind: false,
+            is_rejoining: true,
+            needs_ranges: false,
         }
     }
 
@@ -68,6 +78,12 @@ impl BlockSync {
     /// window would not do: one certificate can commit that much, and must not stop a correct node (W8).
     pub fn is_far_behind(&self) -> bool {
         self.is_far_behind
+    }
+
+    /// Returns true while the node still fetches the blocks that it has missed. It may vote by then, but a
+    /// bank's receipt would wait for all of those blocks.
+    pub fn is_rejoining(&self) -> bool {
+        self.is_rejoining && self.needs_ranges
     }
 
     /// Returns true if the next block has timed out once per node, and none of its data has arrived meanwhile.
@@ -99,7 +115,12 @@ impl BlockSync {
         self.is_far_behind =
             self.target_height.max(delivery.committed_height()) > height + 2 * window;
 
-        let needs_ranges = self.target_height > height + START_DISTANCE.min(window);
+        self.sizer.record_height(local.env.uptime(), height);
+
+        let needs_ranges = self.target_height > height + get_start_distance(delivery).min(window);
+        self.needs_ranges = needs_ranges;
+        let has_rejoined = local.env.is_voting() && !needs_ranges;
+        self.is_rejoining = self.is_far_behind || self.is_rejoining && !has_rejoined;
         let needs_proposals =
             needs_ranges && ranges::is_before_revocation(local) && delivery.is_missing(height + 1);
         let has_near_gap = needs_proposals && delivery.has_near_gap();
@@ -123,9 +144,15 @@ impl BlockSync {
                 .fetch_next_proposals(local, &self.sources, flow_controls, outbox);
         }
         if needs_ranges {
+            let range_length = self.sizer.compute_range_length(&RangeLimits {
+                mean_block_bytes: delivery.get_mean_block_bytes(),
+                lane_budget_bytes: local.env.config.lane_budget_bytes,
+                kept_proposal_count: delivery.kept_proposal_count(),
+            });
             ranges::request_ranges(
                 local,
                 self.target_height,
+                range_length,
                 &mut self.sources,
                 flow_controls,
                 outbox,
@@ -198,8 +225,16 @@ impl BlockSync {
         let is_stalled = earlier_timeout_count > 0 || has_near_gap;
         self.search
             .walk_proposals(local, is_stalled, &mut self.sources, flow_controls, outbox);
+        // If blocks have grown, the lanes have evicted the later ranges too. Each would cost a timeout.
+        if self.sources.have_all_answered(flow_controls) {
+            self.sources.forget_later_ranges();
+        }
         ranges::retry_oldest_range(local, &mut self.sources, flow_controls, outbox);
     }
+}
+
+fn get_start_distance(delivery: &Delivery) -> Height {
+    (delivery.estimate_recent_block_count() / 2).clamp(MIN_START_DISTANCE, MAX_START_DISTANCE)
 }
 
 fn find_target_height(local: LocalState) -> Height {

@@ -14,13 +14,13 @@ use super::sources::{BlockSources, RANGE_TIMEOUT};
 use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::sync::flow_control::{FlowControls, send_fetch};
-use crate::sync::server::{MAX_BLOCK_FETCH_COUNT, MAX_PROPOSAL_FETCH_COUNT};
+use crate::sync::server::MAX_PROPOSAL_FETCH_COUNT;
 
 /// How far above the last block the node looks for a certificate.
 const SEARCH_DISTANCE: Height = 1024;
 
 /// The heights that one step of that search covers.
-const STEP_LENGTH: Height = MAX_BLOCK_FETCH_COUNT as Height;
+const STEP_LENGTH: Height = 32;
 
 pub const MAX_ATTESTED_DISTANCE: Height = SEARCH_DISTANCE + STEP_LENGTH;
 

@@ -2,15 +2,11 @@
 
 use dimora_types::{Fetch, Height, NodeId};
 
+use super::range_size::{BASE_RANGE_LENGTH, MAX_RANGE_COUNT};
 use super::sources::{BlockSources, OutstandingRange};
 use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::sync::flow_control::{FlowControls, send_fetch};
-use crate::sync::server::MAX_BLOCK_FETCH_COUNT;
-
-const MAX_RANGE_COUNT: usize = 8;
-
-const TARGET_RANGE_BYTES: usize = 2 << 20;
 
 /// Returns true if the next blocks' certificates may need a revoked key. The end of a range would then
 /// be discarded, so the node first fetches the proposals, and then only ranges that those prove.
@@ -18,18 +14,11 @@ pub fn is_before_revocation(local: LocalState) -> bool {
     local.delivery().height() < local.env.committee.last_revoked_height()
 }
 
-/// All outstanding ranges fit in half of what one lane may hold.
-fn get_range_length(local: LocalState) -> Height {
-    let range_bytes =
-        TARGET_RANGE_BYTES.min(2 * local.env.config.lane_budget_bytes / MAX_RANGE_COUNT);
-    let length = range_bytes / local.delivery().mean_block_bytes().max(1);
-    length.clamp(1, usize::from(MAX_BLOCK_FETCH_COUNT)) as Height
-}
-
 /// Requests further ranges up to `target_height`, until `MAX_RANGE_COUNT` are outstanding.
 pub fn request_ranges(
     local: LocalState,
     target_height: Height,
+    range_length: Height,
     sources: &mut BlockSources,
     flow_controls: &mut FlowControls,
     outbox: &mut Outbox,
@@ -37,7 +26,7 @@ pub fn request_ranges(
     let delivery = local.delivery();
     while sources.count_ranges() < MAX_RANGE_COUNT {
         let requested_height = sources.get_requested_height().unwrap_or(delivery.height());
-        let mut last_height = target_height.min(requested_height + get_range_length(local));
+        let mut last_height = target_height.min(requested_height + range_length);
         if is_before_revocation(local) {
             let mut heights = requested_height + 1..=last_height;
             let first_missing = heights.find(|height| delivery.is_missing(*height));
@@ -73,7 +62,7 @@ pub fn retry_oldest_range(
 ) {
     // The range ends as high as it can, because a block without a certificate needs its child.
     let first_height = local.delivery().height() + 1;
-    let last_height = first_height + Height::from(MAX_BLOCK_FETCH_COUNT) - 1;
+    let last_height = first_height + BASE_RANGE_LENGTH - 1;
     if let Some(peer) = sources.select_idle_source(local, first_height, flow_controls) {
         sources.record_retry(peer, flow_controls);
         send_range_fetch(

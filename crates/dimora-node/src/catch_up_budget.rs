@@ -1,0 +1,28 @@
+//! The one byte rate under which a node reads from its disk for all lagging peers (T4).
+
+use std::time::{Duration, Instant};
+
+use dimora_service::TokenBucket;
+use parking_lot::Mutex;
+
+/// The burst, which makes up for a late timer.
+const BURST_DURATION: Duration = Duration::from_millis(20);
+
+pub struct CatchUpBudget(Mutex<TokenBucket>);
+
+impl CatchUpBudget {
+    pub fn new(bytes_per_s: u64) -> Self {
+        let bytes_per_s = bytes_per_s.max(1) as f64;
+        let burst_bytes = bytes_per_s * BURST_DURATION.as_secs_f64();
+        Self(TokenBucket::new(bytes_per_s, burst_bytes, Instant::now()).into())
+    }
+
+    /// Returns the time until the next read may start.
+    pub fn get_delay(&self) -> Duration {
+        self.0.lock().charge(0.0, Instant::now())
+    }
+
+    pub fn charge_bytes(&self, byte_count: usize) {
+        self.0.lock().charge(byte_count as f64, Instant::now());
+    }
+}
