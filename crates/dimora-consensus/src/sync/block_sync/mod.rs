@@ -225,10 +225,6 @@ impl BlockSync {
         let is_stalled = earlier_timeout_count > 0 || has_near_gap;
         self.search
             .walk_proposals(local, is_stalled, &mut self.sources, flow_controls, outbox);
-        // If blocks have grown, the lanes have evicted the later ranges too. Each would cost a timeout.
-        if self.sources.have_all_answered(flow_controls) {
-            self.sources.forget_later_ranges();
-        }
         ranges::retry_oldest_range(local, &mut self.sources, flow_controls, outbox);
     }
 }

@@ -70,16 +70,6 @@ impl BlockSources {
         self.ranges.retain(|range| range.last_height > height);
     }
 
-    /// Returns true if no answer to a range is on its way.
-    pub fn have_all_answered(&self, flow_controls: &FlowControls) -> bool {
-        (self.ranges.iter()).all(|range| !flow_controls[range.source].is_awaiting_blocks())
-    }
-
-    /// Keeps only the oldest range.
-    pub fn forget_later_ranges(&mut self) {
-        self.ranges.truncate(1);
-    }
-
     pub fn forget_waits(&mut self) {
         self.wait_totals.fill(Duration::ZERO);
     }

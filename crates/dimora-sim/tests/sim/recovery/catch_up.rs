@@ -8,7 +8,7 @@ use std::time::Duration;
 use dimora_consensus::{Effect, Input};
 use dimora_sim::adversary::{Behavior, Context};
 use dimora_sim::{CrashKind, DiskDamage, Load, Simulation, SimulationConfig, Violation};
-use dimora_types::{Fetch, Height, NodeId, PeerMessage};
+use dimora_types::{Fetch, Height, NodeId, PeerMessage, Role};
 
 use crate::support::*;
 
@@ -268,5 +268,30 @@ fn blocks_that_await_execution_stay_within_the_byte_budgets_of_the_lanes() -> Te
     let max_bytes = max_bytes.load(Ordering::Relaxed);
     let expected_bytes = 2 * lane_budget_bytes..5 * lane_budget_bytes;
     assert!(expected_bytes.contains(&max_bytes), "{max_bytes}");
+    Ok(())
+}
+
+#[test]
+fn node_that_votes_again_refuses_banks_until_it_has_the_missed_blocks() -> TestResult {
+    let mut config = SimulationConfig::new(4, 4).with_interval(from_ms(20));
+    config.execution_time_per_transfer = from_ms(2);
+    let (mut simulation, node) = (Simulation::new(config), NodeId(3));
+    let load = simulation.start_load(Load::new(100.0));
+    simulation.run_for(from_s(1))?;
+    simulation.crash_node(node, CrashKind::Kill);
+    simulation.run_for(from_s(15))?;
+    simulation.stop_load(load);
+    simulation.run_for(from_s(2))?;
+    simulation.start_node(node);
+    let is_voting = |it: &Simulation| it.get_status(node).map(|it| it.role) == Some(Role::Voting);
+    assert!(simulation.run_until(from_s(5), is_voting)?);
+    simulation.run_for(from_ms(200))?;
+    assert!(get_block_height(&simulation, node) + 400 < simulation.history().height());
+
+    let refusal_count = simulation.record().refusal_count;
+    let request = simulation.submit_probe(node);
+    assert!(simulation.run_until(from_s(1), |it| it.record().refusal_count > refusal_count)?);
+    measure_catch_up(&mut simulation, node)?;
+    assert!(simulation.run_until(from_s(2), |it| !it.is_pending(&request))?);
     Ok(())
 }
