@@ -70,7 +70,7 @@ struct FeedState {
     cursor: Cursor,
     /// When `cursor` first passed a debit since the last event.
     unreported_since: Option<Instant>,
-    includes_debits: bool,
+    is_listed: fn(&AccountEntry) -> bool,
     /// The statements that have unread entries.
     statements: VecDeque<StatementReader>,
     /// The rest of the last page, each with the position after it.
@@ -88,20 +88,20 @@ impl Client {
     /// Returns the feed of the credits after `cursor`. The feed fails if the cursor counts another
     /// history: with [`ClientError::RolledBack`], or with [`SelectionError::ForeignCursor`](crate::SelectionError).
     pub fn watch_credits(&self, cursor: Cursor) -> CreditFeed {
-        self.create_feed(cursor, false)
+        self.watch_entries(cursor, |entry| entry.direction == Direction::Credit)
     }
 
-    /// Like [`Self::watch_credits`], but the feed also has the entries in which this bank is the payer.
-    pub fn watch_entries(&self, cursor: Cursor) -> CreditFeed {
-        self.create_feed(cursor, true)
-    }
-
-    fn create_feed(&self, cursor: Cursor, includes_debits: bool) -> CreditFeed {
+    /// Like [`Self::watch_credits`], for the entries that `is_listed` selects, which may be debits.
+    pub fn watch_entries(
+        &self,
+        cursor: Cursor,
+        is_listed: fn(&AccountEntry) -> bool,
+    ) -> CreditFeed {
         let state = FeedState {
             client: self.clone(),
             cursor,
             unreported_since: None,
-            includes_debits,
+            is_listed,
             statements: VecDeque::new(),
             entries: VecDeque::new(),
             is_cursor_verified: false,
@@ -116,7 +116,8 @@ impl Client {
                 state.statements.clear();
                 state.accounts = None;
             }
-            let has_ready_credit = (state.entries.iter()).any(|(entry, _)| state.is_listed(entry));
+            let has_ready_credit =
+                (state.entries.iter()).any(|(entry, _)| (state.is_listed)(entry));
             Some((
                 FeedStep {
                     event,
@@ -179,15 +180,11 @@ impl CreditFeed {
 }
 
 impl FeedState {
-    fn is_listed(&self, entry: &AccountEntry) -> bool {
-        self.includes_debits || entry.direction == Direction::Credit
-    }
-
     async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
         loop {
             if let Some((entry, position)) = self.entries.pop_front() {
                 self.cursor.0.insert(entry.currency, position);
-                if self.is_listed(&entry) {
+                if (self.is_listed)(&entry) {
                     self.unreported_since = None;
                     let cursor = self.cursor.clone();
                     return Ok(FeedEvent::Credit(Box::new(Credit { entry, cursor })));

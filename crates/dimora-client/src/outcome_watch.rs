@@ -123,7 +123,8 @@ impl OutcomeWatch {
         loop {
             if let Ok((cursor, height)) = self.client.read_latest_cursor().await {
                 self.lock_state().start_height.send_replace(height);
-                let mut feed = self.client.watch_entries(cursor);
+                let mut feed = (self.client)
+                    .watch_entries(cursor, |it| TransferOutcome::from_entry(it).is_some());
                 loop {
                     match feed.read_credit().await {
                         Ok(item) => self.publish_outcome(bank, &item.entry),

@@ -1,7 +1,7 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
 use dimora_client::{Client, ClientError, EntrySelection, Verified};
-use dimora_types::{AccountState, Currency, Direction, Outcome, Query, TransferId};
+use dimora_types::{AccountState, Currency, Direction, Outcome, Query, ReasonCode, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -102,7 +102,7 @@ pub struct Entry {
     pub sequence: u64,
     pub height: u64,
     pub time: String,
-    /// `transfer`, `funding` or `withdrawal`; or `reservation` or `release`, which change no balance.
+    /// `transfer`, `funding` or `withdrawal`; or `reservation`, `release` or `notice`, which change no balance.
     pub kind: &'static str,
     /// `debit` or `credit`.
     pub direction: &'static str,
@@ -122,12 +122,35 @@ pub struct Entry {
     /// `details_pruned`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub details_error: Option<&'static str>,
+    /// The deadline of a two-phase transfer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<String>,
+    /// In a release, the result code of the transfer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<&'static str>,
+    /// In a release, the payee's ISO 20022 reason code, or else that of `reason`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub iso_reason: Option<String>,
+    /// The transfer that this one returns, or that a notice concerns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub return_of: Option<ReturnOf>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ReturnOf {
+    #[schema(value_type = String, format = "uuid")]
+    pub id: TransferId,
+    /// An ISO 20022 reason code, such as `AC04`.
+    #[schema(value_type = String)]
+    pub reason: ReasonCode,
 }
 
 impl From<ResolvedEntry> for Entry {
     fn from(resolved: ResolvedEntry) -> Self {
         let entry = resolved.entry;
         let details = resolved.details.transpose();
+        let extras = entry.extras;
+        let general_reason = extras.reject_reason.map(|it| it.iso_code().to_owned());
         Self {
             sequence: entry.sequence,
             height: entry.height,
@@ -142,6 +165,13 @@ impl From<ResolvedEntry> for Entry {
             reference: entry.reference.to_string(),
             details_error: details.as_ref().err().map(|error| error.as_str()),
             details: details.unwrap_or_default(),
+            expires_at: extras.expires_at.map(format_time),
+            reason: extras.reject_reason.map(|it| it.as_str()),
+            iso_reason: (extras.payee_reason.map(|it| it.to_string())).or(general_reason),
+            return_of: extras.return_of.map(|it| ReturnOf {
+                id: it.original_id,
+                reason: it.reason,
+            }),
         }
     }
 }

@@ -3,25 +3,37 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, DetailsKeyring, is_registered_alias};
 use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT};
 use futures::{StreamExt, stream};
+use tokio::sync::OnceCell;
 
 /// A full cache is cleared.
 const MAX_CACHED_COUNT: usize = MAX_BANK_COUNT;
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
+const MAX_LOOKUP_AGE: Duration = Duration::from_secs(1);
 
 /// The length of a BIC without its branch code.
 pub(crate) const BIC_PARTY_LENGTH: usize = 8;
+
+type Cache<Key, Value> = Arc<Mutex<HashMap<Key, Value>>>;
 
 /// A client with its details keys, and a cache of the banks that it has found. Clones share them.
 #[derive(Clone)]
 pub struct BankResolver {
     keyring: DetailsKeyring,
-    ids: Arc<Mutex<HashMap<String, BankId>>>,
-    banks: Arc<Mutex<HashMap<BankId, Bank>>>,
+    ids: Cache<String, BankId>,
+    banks: Cache<BankId, Bank>,
+    /// The lookups of aliases that no bank has registered, if their answers may be shared.
+    recent_lookups: Option<Cache<String, Arc<RecentLookup>>>,
+}
+
+struct RecentLookup {
+    started_at: Instant,
+    result: OnceCell<Result<Option<BankId>, ClientError>>,
 }
 
 impl BankResolver {
@@ -30,6 +42,16 @@ impl BankResolver {
             keyring,
             ids: Arc::default(),
             banks: Arc::default(),
+            recent_lookups: None,
+        }
+    }
+
+    /// Returns a resolver whose answer for an unregistered alias may be [`MAX_LOOKUP_AGE`] old. A
+    /// message often names a branch or a network, which would cost an ordered read each time.
+    pub fn with_shared_lookups(&self) -> Self {
+        Self {
+            recent_lookups: Some(Arc::default()),
+            ..self.clone()
         }
     }
 
@@ -47,6 +69,24 @@ impl BankResolver {
         if let Some(id) = lock_cache(&self.ids).get(alias) {
             return Ok(Some(*id));
         }
+        let Some(lookups) = &self.recent_lookups else {
+            return self.read_bank_id(alias).await;
+        };
+        let recent = lock_cache(lookups).get(alias).cloned();
+        let lookup = recent.filter(|it| it.started_at.elapsed() < MAX_LOOKUP_AGE);
+        let lookup = lookup.unwrap_or_else(|| {
+            let lookup = Arc::new(RecentLookup {
+                started_at: Instant::now(),
+                result: OnceCell::new(),
+            });
+            insert_bounded(lookups, alias.to_owned(), lookup.clone());
+            lookup
+        });
+        let result = lookup.result.get_or_init(|| self.read_bank_id(alias));
+        result.await.clone()
+    }
+
+    async fn read_bank_id(&self, alias: &str) -> Result<Option<BankId>, ClientError> {
         let bank = self.client().find_bank(alias).await?;
         if let Some(bank) = bank
             .as_ref()

@@ -1,15 +1,26 @@
-//! The credit feed with its entries in the form that the gateway and the command line share.
+//! The feed of a bank's entries, with their counterparties and details.
 
 use std::collections::VecDeque;
 
 use dimora_client::{ClientError, Credit, CreditFeed, Cursor, FeedEvent};
+use dimora_types::{AccountEntry, Direction};
 
-use crate::account::Entry;
 use crate::banks::BankResolver;
 use crate::resolved_entry::{ResolvedEntry, resolve_entries};
 
+/// Selects the entries of a feed.
+pub type EntryFilter = fn(&AccountEntry) -> bool;
+
+pub fn select_filter(includes_debits: bool) -> EntryFilter {
+    match includes_debits {
+        true => |_| true,
+        false => |entry| entry.direction == Direction::Credit,
+    }
+}
+
 pub enum EntryFeedEvent {
-    Credit(Box<Credit>, Box<Entry>),
+    /// An entry, and the cursor after it.
+    Entry(Box<ResolvedEntry>, Cursor),
     Cursor(Cursor),
 }
 
@@ -23,9 +34,9 @@ pub struct EntryFeed {
 }
 
 impl EntryFeed {
-    pub fn new(banks: BankResolver, cursor: Cursor) -> Self {
+    pub fn new(banks: BankResolver, cursor: Cursor, filter: EntryFilter) -> Self {
         Self {
-            feed: banks.client().watch_credits(cursor),
+            feed: banks.client().watch_entries(cursor, filter),
             banks,
             unsent_credits: VecDeque::new(),
             resolved_entries: VecDeque::new(),
@@ -48,6 +59,6 @@ impl EntryFeed {
         }
         let next = (self.unsent_credits.pop_front()).zip(self.resolved_entries.pop_front());
         let (credit, resolved) = next.expect("each unsent credit is resolved");
-        Ok(EntryFeedEvent::Credit(credit, Box::new(resolved.into())))
+        Ok(EntryFeedEvent::Entry(Box::new(resolved), credit.cursor))
     }
 }

@@ -16,7 +16,8 @@ use std::time::Duration;
 use dimora_client::{Client, ClientError, DetailsKeyring, Payment, Verified};
 use dimora_types::{
     BankId, ClusterFile, ConflictReason, Height, RejectReason, Timestamp, Transfer, TransferResult,
-    TransferStatus, UnknownReason, is_bic,
+    TransferStatus, UnknownReason, compute_ciphertext_length, count_fitting_lengths, is_bic,
+    measure_encoded_len,
 };
 
 use crate::account::read_suspension;
@@ -31,12 +32,15 @@ pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 /// The ledger retains the id of any number of transfers that are dated this far ahead.
 pub const MAX_RETAINED_LEAD: Duration = Duration::from_hours(24);
 
+/// The hash, the two key numbers and the length that precede a ciphertext.
+const MAX_DETAILS_HEADER_BYTES: usize = 32 + 5 + 5 + 2;
+
 /// A transfer, and what a second request may change in it.
 #[derive(Clone)]
 pub struct AmendableTransfer {
     pub transfer: Transfer,
     /// The plaintext of its customer details. Each request seals them anew.
-    pub(crate) details: Option<Arc<[u8]>>,
+    pub details: Option<Arc<[u8]>>,
     /// True if its creation time is only an upper bound, and no order to wait.
     pub is_due: bool,
     /// True if it may repeat a transfer that has no digest, since its own has only a day.
@@ -55,6 +59,15 @@ impl AmendableTransfer {
             is_digest_optional: false,
             has_bic: is_bic(&payee_alias.to_ascii_uppercase()),
         }
+    }
+
+    /// Returns an upper bound of its length in a request.
+    pub(crate) fn measure_sealed_length(&self) -> usize {
+        let reference_length = self.transfer.reference.as_bytes().len();
+        let details_length = (self.details.as_ref()).map_or(0, |details| {
+            MAX_DETAILS_HEADER_BYTES + compute_ciphertext_length(details.len() + reference_length)
+        });
+        measure_encoded_len(&self.transfer) + details_length
     }
 
     fn build_payment(&self, amendment: Option<Transfer>) -> Payment {
@@ -142,17 +155,29 @@ impl RedatingTimes {
     }
 }
 
-/// Sends one transfer, and once more if its answer calls for an amendment.
+/// Sends one transfer, and once more if its answer calls for an amendment. The answer has one result.
 pub async fn send_transfer_with_redating(
-    client: &Client,
+    keyring: &DetailsKeyring,
     item: AmendableTransfer,
-) -> Result<Verified<TransferResult>, ClientError> {
-    let answer = client.send_transfer(item.transfer.clone()).await?;
-    let times = RedatingTimes::read(client, &[answer.value], answer.receipt.time()).await;
-    match item.build_amendment(&answer.value, times, &client.cluster()) {
-        Some(amendment) => client.send_transfer(amendment).await,
+) -> Result<Verified<Vec<TransferResult>>, ClientError> {
+    let client = keyring.client();
+    let answer = keyring
+        .send_payments(vec![item.build_payment(None)])
+        .await?;
+    let times = RedatingTimes::read(client, &answer.value, answer.receipt.time()).await;
+    match item.build_amendment(&answer.value[0], times, &client.cluster()) {
         None => Ok(answer),
+        amendment => {
+            keyring
+                .send_payments(vec![item.build_payment(amendment)])
+                .await
+        }
     }
+}
+
+/// Returns how many of the first `items` fit in one request.
+pub(crate) fn count_fitting_items<'a>(items: impl Iterator<Item = &'a AmendableTransfer>) -> usize {
+    count_fitting_lengths(items.map(AmendableTransfer::measure_sealed_length))
 }
 
 pub(crate) struct CallResults {

@@ -3,9 +3,10 @@
 //! Invariant: `settled`, `pending`, `rejected` and `conflict` come only from a verified receipt. Every failure
 //! to obtain one is `unknown`, because the transfer may have settled, now or earlier.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use dimora_client::{ClientError, ClientErrorKind, DetailsKeyring, Verified};
+use dimora_client::{ClientError, ClientErrorKind, DetailsKeyring, TransferOutcome, Verified};
 use dimora_types::{
     ConflictReason, FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus,
     UnknownReason,
@@ -60,8 +61,9 @@ pub struct TransferReport {
     pub status: Status,
     /// The stable result code of a `rejected`, `unknown` or `conflict` transfer.
     pub reason: Option<&'static str>,
-    /// The ISO 20022 status reason code for `reason`.
-    pub iso_reason: Option<&'static str>,
+    /// The ISO 20022 status reason code for `reason`. After `rejected_by_payee` it is the payee's.
+    #[schema(value_type = Option<String>)]
+    pub iso_reason: Option<Cow<'static, str>>,
     /// An explanation of `reason`, for people.
     #[schema(value_type = Option<String>)]
     pub message: Option<Arc<str>>,
@@ -89,7 +91,7 @@ impl TransferReport {
             id,
             status,
             reason: result.status.reason(),
-            iso_reason: code.as_ref().map(|(iso_code, _)| *iso_code),
+            iso_reason: code.as_ref().map(|(iso_code, _)| (*iso_code).into()),
             message: code.map(|(_, description)| description.into()),
             height: (status != Status::Unknown).then_some(result.height),
             is_duplicate: result.is_duplicate,
@@ -97,6 +99,14 @@ impl TransferReport {
             first_reason: first_status.and_then(TransferStatus::reason),
             failure: None,
         }
+    }
+
+    pub fn from_outcome(id: TransferId, outcome: &TransferOutcome) -> Self {
+        let mut report = Self::from_result(id, &outcome.result);
+        if let Some(code) = outcome.payee_reason {
+            report.iso_reason = Some(code.to_string().into());
+        }
+        report
     }
 
     /// Reports a transfer for which there is no receipt, and which a retry may resolve.

@@ -6,7 +6,7 @@ use clap::{Args, Subcommand};
 use dimora_client::Cursor;
 use dimora_gateway::account::{Account, AccountList, Entry};
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::feed::{EntryFeed, EntryFeedEvent};
+use dimora_gateway::feed::{EntryFeed, EntryFeedEvent, select_filter};
 use serde::Serialize;
 
 use crate::details_key;
@@ -48,6 +48,9 @@ pub struct WatchOptions {
     /// prune, since an earlier cursor stops working once they prune those debits
     #[arg(long)]
     all_cursors: bool,
+    /// Also print the entries in which this bank is the payer, such as the outcome of an instant payment
+    #[arg(long)]
+    debits: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -114,12 +117,12 @@ async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<
     };
     print_cursor(&cursor)?;
     let banks = BankResolver::new(options.client.create_keyring(client)?);
-    let mut feed = EntryFeed::new(banks, cursor);
+    let mut feed = EntryFeed::new(banks, cursor, select_filter(options.debits));
     let mut credit_count = 0;
     while options.count.is_none_or(|count| credit_count < count) {
         match feed.read_event().await {
-            Ok(EntryFeedEvent::Credit(credit, entry)) => {
-                let (entry, cursor) = (*entry, credit.cursor.to_string());
+            Ok(EntryFeedEvent::Entry(resolved, cursor)) => {
+                let (entry, cursor) = (Entry::from(*resolved), cursor.to_string());
                 let text = format!("{} cursor {cursor}", format_entry(&entry));
                 output.print(&CreditReport { entry, cursor }, text)?;
                 credit_count += 1;

@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use clap::Args;
 use dimora_client::DetailsKeyring;
-use dimora_gateway::http::{Token, bind_listener, serve};
+use dimora_gateway::http::{ServerOptions, Token, bind_listener, serve};
 use dimora_node::{LogFormat, raise_open_file_limit, start_logging};
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
-use crate::options::ClientOptions;
+use crate::options::{ClientOptions, InstantOptions};
 use crate::output::{Output, print_diagnostic};
 use crate::signals::wait_for_termination;
 
@@ -42,6 +42,8 @@ pub struct Command {
     /// The number of worker threads [default: one per core, up to 8]
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    instant: InstantOptions,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -95,7 +97,11 @@ impl Command {
                 print_diagnostic(format_args!("error: cannot handle signals: {error}"));
             }
         };
-        serve(listener, keyring, token, shutdown).await;
+        let options = ServerOptions {
+            token,
+            instant_timeout: self.instant.instant_timeout,
+        };
+        serve(listener, keyring, options, shutdown).await;
         Ok(ExitStatus::Success)
     }
 }

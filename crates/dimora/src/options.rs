@@ -100,6 +100,13 @@ pub struct ClientOptions {
     pub secret_key: OnceLock<SecretKey>,
 }
 
+#[derive(Args)]
+pub struct InstantOptions {
+    /// The time from the acceptance of an instant payment to its expiry
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
+    pub instant_timeout: Duration,
+}
+
 /// The name has the bank's id and not the key's name, so that a new signing key finds the same file.
 pub fn get_default_secret_path(key_path: &Path, bank: BankId) -> PathBuf {
     key_path.with_file_name(format!("details-{}.secret", bank.0))

@@ -153,13 +153,12 @@ pub fn format_entry(entry: &Entry) -> String {
         "{sequence:>6} {time} {kind:<11} {direction:<6} {amount:>14} {currency} \
          {counterparty:<12} balance {balance} {id}"
     );
-    let line = match entry.reference.as_str() {
-        "" => line,
-        // Another bank wrote this text, so it is quoted and escaped.
-        reference => format!("{line} {reference:?}"),
-    };
-    match entry.details_error {
-        Some(error) => format!("{line} {error}"),
-        None => line,
-    }
+    let mut parts = vec![line];
+    // Another bank wrote this text, so it is quoted and escaped.
+    parts.extend((!entry.reference.is_empty()).then(|| format!("{:?}", entry.reference)));
+    parts.extend(entry.details_error.map(str::to_owned));
+    parts.extend((entry.return_of.as_ref()).map(|it| format!("of {} {}", it.id, it.reason)));
+    parts.extend(entry.reason.map(str::to_owned));
+    parts.extend(entry.iso_reason.clone());
+    parts.join(" ")
 }

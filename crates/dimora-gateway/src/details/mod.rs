@@ -6,16 +6,39 @@
 mod element;
 mod schema;
 
+use dimora_types::MAX_DETAILS_BYTES;
 use serde::{Deserialize, Serialize};
 
+use self::element::clean_group;
 pub(crate) use self::element::{Element, Group};
 pub(crate) use self::schema::list_child_elements;
-use self::schema::{ROOT_TYPE, normalize_element, select_valid_parts};
+use self::schema::{ROOT_TYPE, find_invalid_path, normalize_element, select_valid_children};
 
 /// The parties, accounts, identifiers and remittance information of a payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
+#[serde(try_from = "Element")]
 pub struct CustomerDetails(Group);
+
+#[derive(Debug, thiserror::Error)]
+pub enum DetailsError {
+    #[error("expected a JSON object")]
+    NoObject,
+    #[error("{0} is not an element of pacs.008.001.08, has an invalid value, or is missing")]
+    InvalidElement(String),
+    #[error("they have {0} bytes as JSON, and the limit is {MAX_DETAILS_BYTES}")]
+    TooLarge(usize),
+}
+
+impl TryFrom<Element> for CustomerDetails {
+    type Error = DetailsError;
+
+    fn try_from(element: Element) -> Result<Self, DetailsError> {
+        match element {
+            Element::Group(group) => Ok(Self(group)),
+            _ => Err(DetailsError::NoObject),
+        }
+    }
+}
 
 impl CustomerDetails {
     /// Keeps every element, since a file may be of any version.
@@ -33,8 +56,26 @@ impl CustomerDetails {
         serde_json::to_string(self).expect("a tree of strings is serializable")
     }
 
+    /// Checks details that a caller has written, and returns their canonical JSON.
+    pub fn to_checked_json(&self) -> Result<String, DetailsError> {
+        let details = Self::from_group(clean_group(&self.0));
+        if let Some(path) = details.find_invalid_path() {
+            return Err(DetailsError::InvalidElement(path));
+        }
+        let json = details.to_json();
+        match json.len() {
+            ..=MAX_DETAILS_BYTES => Ok(json),
+            byte_count => Err(DetailsError::TooLarge(byte_count)),
+        }
+    }
+
     /// Returns the elements that are valid in ISO 20022 XML. The payer may have sent others.
-    pub(crate) fn select_valid_elements(&self) -> Option<Element> {
-        select_valid_parts(&Element::Group(self.0.clone()), ROOT_TYPE)
+    pub(crate) fn select_valid_elements(&self) -> Group {
+        select_valid_children(&self.0, ROOT_TYPE).unwrap_or_default()
+    }
+
+    /// Returns the path of the first element that [`Self::select_valid_elements`] leaves out.
+    pub(crate) fn find_invalid_path(&self) -> Option<String> {
+        find_invalid_path(&self.0, ROOT_TYPE)
     }
 }

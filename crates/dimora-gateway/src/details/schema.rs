@@ -1,4 +1,5 @@
-//! The types that pacs.008.001.08 gives to customer details, which camt.053.001.08 shares.
+//! The types that pacs.008.001.08 gives to customer details, which camt.053.001.08 shares. The root
+//! also has the elements of a return, a recall and its answer.
 //!
 //! Each line of `schema.txt` is a type's name, its kind and its arguments. A child is
 //! `NAME:TYPE[|TYPE][:OCCURRENCE]`, with `?` if it is optional, and `*` or `+` and any limit if it
@@ -145,19 +146,22 @@ pub(super) fn normalize_element(group: &mut Group, type_name: &str) {
 }
 
 /// Returns `element` without its invalid parts, if the rest is valid.
-pub(super) fn select_valid_parts(element: &Element, type_name: &str) -> Option<Element> {
-    let (children, is_choice, group) = match (&TYPES[type_name], element) {
-        (
-            Type::Group {
-                children,
-                is_choice,
-            },
-            Element::Group(group),
-        ) => (children, *is_choice, group),
-        (definition, Element::Text(text)) if is_valid_text(definition, text) => {
-            return Some(element.clone());
-        }
-        _ => return None,
+fn select_valid_parts(element: &Element, type_name: &str) -> Option<Element> {
+    match element {
+        Element::Group(group) => select_valid_children(group, type_name).map(Element::Group),
+        Element::Text(text) => is_valid_text(&TYPES[type_name], text).then(|| element.clone()),
+        Element::List(_) => None,
+    }
+}
+
+/// Like [`select_valid_parts`], for the children of an element.
+pub(super) fn select_valid_children(group: &Group, type_name: &str) -> Option<Group> {
+    let &Type::Group {
+        ref children,
+        is_choice,
+    } = &TYPES[type_name]
+    else {
+        return None;
     };
     let mut valid = Group::new();
     for child in children {
@@ -173,7 +177,48 @@ pub(super) fn select_valid_parts(element: &Element, type_name: &str) -> Option<E
             return None;
         }
     }
-    (!is_choice || valid.len() == 1).then_some(Element::Group(valid))
+    (!is_choice || valid.len() == 1).then_some(valid)
+}
+
+/// Returns the path of the first element in `group` that is invalid or missing.
+pub(super) fn find_invalid_path(group: &Group, type_name: &str) -> Option<String> {
+    let children = list_children(type_name);
+    let find_in_item = |child: &Child, item: &Element| match (item, &TYPES[child.select_type(item)])
+    {
+        (Element::Group(group), Type::Group { is_choice, .. })
+            if !is_choice || group.len() == 1 =>
+        {
+            let path = find_invalid_path(group, child.select_type(item))?;
+            Some(format!("{}.{path}", child.name))
+        }
+        (Element::Text(text), definition) if is_valid_text(definition, text) => None,
+        _ => Some(child.name.to_owned()),
+    };
+    for (name, element) in group {
+        let items = element.list_occurrences();
+        let path = match children.iter().find(|child| child.name == name) {
+            Some(child) if items.len() <= child.max_count => {
+                items.iter().find_map(|item| find_in_item(child, item))
+            }
+            _ => Some(name.clone()),
+        };
+        if path.is_some() {
+            return path;
+        }
+    }
+    let is_sequence = matches!(
+        TYPES[type_name],
+        Type::Group {
+            is_choice: false,
+            ..
+        }
+    );
+    let is_missing =
+        |child: &&Child| is_sequence && child.is_required && !group.contains_key(child.name);
+    children
+        .iter()
+        .find(is_missing)
+        .map(|it| it.name.to_owned())
 }
 
 fn is_valid_text(definition: &Type, text: &str) -> bool {

@@ -72,7 +72,7 @@ impl StatementBuilder {
             _ if !entry.kind.is_booked() => {}
             Output::Csv(text) => add_csv_row(text, entry, resolved.counterparty.as_ref()),
             Output::Camt053(xml) => {
-                xml.add_element("Ntry", |xml| add_camt053_entry(xml, resolved));
+                xml.add_element("Ntry", |xml| add_entry(xml, resolved));
             }
         }
     }
@@ -143,17 +143,7 @@ fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
             xml.add_text("ToDtTm", &format_time(summary.closing_time));
         });
     }
-    xml.add_element("Acct", |xml| {
-        xml.add_text("Id/Othr/Id", &format!("{}-{currency}", owner.id));
-        xml.add_text("Ccy", currency.as_str());
-        xml.add_element("Ownr", |xml| {
-            xml.add_limited_text("Nm", owner.name.as_str(), usize::MAX);
-            xml.add_text(
-                "Id/OrgId/AnyBIC",
-                owner.bic.as_ref().map_or("", |bic| bic.as_str()),
-            );
-        });
-    });
+    add_account(&mut xml, owner, *currency);
     for (code, balance, time) in [
         ("OPBD", summary.opening_balance, summary.opening_time),
         ("CLBD", summary.closing_balance, summary.closing_time),
@@ -172,7 +162,22 @@ fn start_camt053(summary: &StatementSummary) -> XmlBuilder {
     xml
 }
 
-fn add_camt053_entry(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
+pub(super) fn add_account(xml: &mut XmlBuilder, owner: &Bank, currency: Currency) {
+    xml.add_element("Acct", |xml| {
+        xml.add_text("Id/Othr/Id", &format!("{}-{currency}", owner.id));
+        xml.add_text("Ccy", currency.as_str());
+        xml.add_element("Ownr", |xml| {
+            xml.add_limited_text("Nm", owner.name.as_str(), usize::MAX);
+            xml.add_text(
+                "Id/OrgId/AnyBIC",
+                owner.bic.as_ref().map_or("", |bic| bic.as_str()),
+            );
+        });
+    });
+}
+
+/// Adds the content of an `Ntry`, which camt.054 shares.
+pub(super) fn add_entry(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
     let entry = &resolved.entry;
     let (indicator, family) = match entry.direction {
         Direction::Debit => ("DBIT", "ICDT"),
@@ -186,7 +191,14 @@ fn add_camt053_entry(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
         entry.currency.as_str(),
     );
     xml.add_text("CdtDbtInd", indicator);
-    xml.add_text("Sts/Cd", "BOOK");
+    xml.add_text(
+        "Sts/Cd",
+        if entry.kind.is_booked() {
+            "BOOK"
+        } else {
+            "INFO"
+        },
+    );
     xml.add_text("BookgDt/DtTm", &time);
     xml.add_text("ValDt/DtTm", &time);
     xml.add_element("BkTxCd", |xml| {

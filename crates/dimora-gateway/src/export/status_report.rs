@@ -3,6 +3,7 @@
 use dimora_types::{Timestamp, TransferId};
 
 use super::csv::{append_row, escape_formula};
+use super::transaction_status::{TransactionStatus, add_transaction_status, start_status_report};
 use super::xml::{XmlBuilder, format_compact_id};
 use crate::import::{FileFormat, Instruction};
 use crate::report::{Status, StatusCounts, TransferReport};
@@ -20,9 +21,6 @@ const CSV_COLUMNS: [&str; 11] = [
     "first_status",
     "message",
 ];
-/// The length of the schema type `Max105Text`.
-const MAX_INFORMATION_CHARACTERS: usize = 105;
-const DUPLICATE_MESSAGE: &str = "this id was submitted before, and this submission moved no money";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReportFormat {
@@ -66,11 +64,7 @@ impl ReportBuilder {
     pub fn new(format: ReportFormat, created_at: Timestamp) -> Self {
         Self(match format {
             ReportFormat::Csv => Output::Csv(CSV_COLUMNS.join(",") + "\n"),
-            ReportFormat::Pacs002 => Output::Pacs002(XmlBuilder::start_message(
-                "pacs.002.001.10",
-                "FIToFIPmtStsRpt",
-                created_at,
-            )),
+            ReportFormat::Pacs002 => Output::Pacs002(start_status_report(created_at)),
             ReportFormat::Json => Output::Json {
                 text: "{\"transfers\":[".into(),
                 separator: "",
@@ -82,9 +76,8 @@ impl ReportBuilder {
         match &mut self.0 {
             Output::Csv(text) => add_csv_row(text, instruction, report),
             Output::Pacs002(xml) => {
-                xml.add_element("TxInfAndSts", |xml| {
-                    add_transaction_status(xml, instruction, report)
-                });
+                let status = TransactionStatus::from_report(report);
+                add_transaction_status(xml, &instruction.original, &status);
             }
             Output::Json { text, separator } => {
                 text.extend([std::mem::replace(separator, ","), &format_json(report)]);
@@ -130,49 +123,4 @@ fn add_csv_row(text: &mut String, instruction: &Instruction, report: &TransferRe
         &escape_formula(report.message.as_deref().unwrap_or_default()),
     ];
     append_row(text, &cells);
-}
-
-fn add_transaction_status(
-    xml: &mut XmlBuilder,
-    instruction: &Instruction,
-    report: &TransferReport,
-) {
-    let original = &instruction.original;
-    xml.add_element("OrgnlGrpInf", |xml| {
-        xml.add_original_id("OrgnlMsgId", &original.message_id);
-        xml.add_original_id("OrgnlMsgNmId", &original.message_name);
-    });
-    xml.add_original_id("OrgnlInstrId", &original.instruction_id);
-    xml.add_original_id("OrgnlEndToEndId", &original.end_to_end_id);
-    xml.add_original_id("OrgnlTxId", &original.transaction_id);
-    if original.has_uetr {
-        xml.add_uetr("OrgnlUETR", instruction.id);
-    }
-    let status_code = match (report.status, report.first_status) {
-        (Status::Settled, _) => "ACSC",
-        (Status::Pending, _) => "ACSP",
-        (Status::Rejected, _) | (_, Some(Status::Rejected)) => "RJCT",
-        // For a conflict a reader would book these details after ACSC, pay again after RJCT, and
-        // book the amount as frozen after BLCK. A resend after PDNG pays nothing.
-        (Status::Unknown | Status::Conflict, _) => "PDNG",
-    };
-    xml.add_text("TxSts", status_code);
-    if let (Some(reason), Some(message)) = (report.reason, &report.message) {
-        xml.add_element("StsRsnInf", |xml| {
-            xml.add_text("Rsn/Cd", report.iso_reason.unwrap_or("NARR"));
-            xml.add_text("AddtlInf", reason);
-            xml.add_limited_text("AddtlInf", message, MAX_INFORMATION_CHARACTERS);
-            if let Some(status) = report.first_status {
-                xml.add_text("AddtlInf", &format!("first_status={}", status.as_str()));
-            }
-        });
-    }
-    if report.is_duplicate && report.status != Status::Conflict {
-        xml.add_element("StsRsnInf", |xml| {
-            xml.add_text("Rsn/Cd", "DUPL");
-            xml.add_text("AddtlInf", "duplicate");
-            xml.add_text("AddtlInf", DUPLICATE_MESSAGE);
-        });
-    }
-    xml.add_text("ClrSysRef", &format_compact_id(instruction.id));
 }

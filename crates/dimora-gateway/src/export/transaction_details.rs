@@ -3,7 +3,7 @@
 use dimora_types::{AccountEntry, Direction, EntryKind, hash_value};
 
 use super::xml::{XmlBuilder, format_compact_digest, format_compact_id};
-use crate::details::{CustomerDetails, Element, list_child_elements};
+use crate::details::{Element, list_child_elements};
 use crate::resolved_entry::ResolvedEntry;
 
 /// In the order of the schema.
@@ -24,13 +24,13 @@ const AGENT_NAMES: [&str; 5] = [
     "IntrmyAgt3",
 ];
 
-type Child<'a> = (&'static str, &'a Element, Option<&'static str>);
+pub type Child<'a> = (&'static str, &'a Element, Option<&'static str>);
 
 /// camt.053 has no element for some details, and a payer's may violate its schema, so `SplmtryData`
 /// has all of them. A cover payment gets a second `TxDtls`, with the customer payment that it covers.
 pub fn add_entry_details(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
     let details = resolved.details.as_ref().and_then(|it| it.as_ref().ok());
-    let root = details.and_then(CustomerDetails::select_valid_elements);
+    let root = details.map(|it| Element::Group(it.select_valid_elements()));
     let children = (root.as_ref()).map_or(Vec::new(), |root| list_child_elements(root, None));
     xml.add_element("TxDtls", |xml| {
         add_transaction(xml, resolved, &children);
@@ -85,6 +85,12 @@ fn add_transaction(xml: &mut XmlBuilder, resolved: &ResolvedEntry, children: &[C
     if let Some(tax) = find_child(&"Tax") {
         add_child(xml, tax);
     }
+    if let Some(return_of) = entry.extras.return_of {
+        xml.add_element("RtrInf", |xml| {
+            xml.add_text("Rsn/Cd", return_of.reason.as_str());
+            xml.add_text("AddtlInf", &return_of.original_id.to_string());
+        });
+    }
     if let Some(Err(error)) = &resolved.details {
         xml.add_text("AddtlTxInf", error.as_str());
     }
@@ -109,7 +115,7 @@ fn add_references(xml: &mut XmlBuilder, entry: &AccountEntry, payment_ids: Optio
 
 /// An id is unique only among one payer's transfers. The owner's own transfers keep it, as in
 /// pacs.002, and every other entry gets a hash of its id and its origin.
-fn derive_clearing_reference(entry: &AccountEntry) -> String {
+pub fn derive_clearing_reference(entry: &AccountEntry) -> String {
     if (entry.kind, entry.direction) == (EntryKind::Transfer, Direction::Debit) {
         return format_compact_id(entry.id);
     }
@@ -126,7 +132,7 @@ fn add_party(xml: &mut XmlBuilder, (name, element, type_name): Child<'_>) {
     xml.add_element(name, |xml| add_child(xml, (choice, element, type_name)));
 }
 
-fn add_child(xml: &mut XmlBuilder, (name, element, type_name): Child<'_>) {
+pub fn add_child(xml: &mut XmlBuilder, (name, element, type_name): Child<'_>) {
     match (element, type_name) {
         (Element::Text(text), None) => {
             let (amount, currency) = text.split_once(' ').unwrap_or_default();

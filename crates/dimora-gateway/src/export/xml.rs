@@ -7,36 +7,63 @@ use uuid::{Uuid, Variant, Version};
 use crate::time::format_time;
 
 /// The length of the schema type `Max35Text`.
-const MAX_ID_CHARACTERS: usize = 35;
+pub const MAX_ID_CHARACTERS: usize = 35;
+const ISO_NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
-#[derive(Default)]
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Layout {
+    Indented,
+    /// Without any line break, as the data of a server-sent event.
+    SingleLine,
+}
+
 pub struct XmlBuilder {
     output: String,
     open_names: Vec<&'static str>,
+    layout: Layout,
 }
 
 impl XmlBuilder {
-    /// Starts a document, and opens its `root` and a `GrpHdr` with a new `MsgId`.
-    pub fn start_message(message_name: &str, root: &'static str, created_at: Timestamp) -> Self {
-        let output = format!(
-            "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
-             <Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:{message_name}\">\n"
-        );
+    /// Starts a document, and opens its `root`.
+    pub fn start_document(message_name: &str, root: &'static str, layout: Layout) -> Self {
         let mut builder = Self {
-            output,
-            open_names: vec!["Document"],
+            output: String::new(),
+            open_names: Vec::new(),
+            layout,
         };
+        builder.add_line(&["<?xml version=\"1.0\" encoding=\"UTF-8\"?>"]);
+        builder.add_line(&[
+            "<Document xmlns=\"",
+            ISO_NAMESPACE_PREFIX,
+            message_name,
+            "\">",
+        ]);
+        builder.open_names.push("Document");
         builder.open_element(root);
-        builder.add_element("GrpHdr", |header| {
-            header.add_text("MsgId", &format_compact_id(TransferId::generate()));
+        builder
+    }
+
+    /// Starts an indented document, with a `GrpHdr` that has a new `MsgId`.
+    pub fn start_message(message_name: &str, root: &'static str, created_at: Timestamp) -> Self {
+        let mut builder = Self::start_document(message_name, root, Layout::Indented);
+        builder.add_group_header(&format_compact_id(TransferId::generate()), created_at);
+        builder
+    }
+
+    pub fn add_group_header(&mut self, message_id: &str, created_at: Timestamp) {
+        self.add_element("GrpHdr", |header| {
+            header.add_text("MsgId", message_id);
             header.add_text("CreDtTm", &format_time(created_at));
         });
-        builder
     }
 
     pub fn open_element(&mut self, name: &'static str) {
         self.add_line(&["<", name, ">"]);
         self.open_names.push(name);
+    }
+
+    pub fn close_element(&mut self) {
+        self.close_to_depth(self.open_names.len().saturating_sub(1));
     }
 
     /// Adds the nested elements of `path`, such as `Acct/Id`, around what `fill` adds.
@@ -52,6 +79,10 @@ impl XmlBuilder {
         match path.rsplit_once('/') {
             _ if text.is_empty() => {}
             Some((parents, name)) => self.add_element(parents, |xml| xml.add_text(name, text)),
+            None if text.contains('\n') => {
+                let text = escape(text).replace('\n', "&#10;");
+                self.add_line(&["<", path, ">", &text, "</", path, ">"]);
+            }
             None => self.add_line(&["<", path, ">", &escape(text), "</", path, ">"]),
         }
     }
@@ -122,6 +153,11 @@ impl XmlBuilder {
         self.close_to_depth(0);
     }
 
+    pub fn into_document(mut self) -> String {
+        self.close_document();
+        self.output
+    }
+
     /// Removes and returns what has been built so far.
     pub fn take_output(&mut self) -> String {
         std::mem::take(&mut self.output)
@@ -135,10 +171,15 @@ impl XmlBuilder {
     }
 
     fn add_line(&mut self, parts: &[&str]) {
-        self.output
-            .extend(std::iter::repeat_n("  ", self.open_names.len()));
+        let is_indented = self.layout == Layout::Indented;
+        let depth = if is_indented {
+            self.open_names.len()
+        } else {
+            0
+        };
+        self.output.extend(std::iter::repeat_n("  ", depth));
         self.output.extend(parts.iter().copied());
-        self.output.push('\n');
+        self.output.extend(is_indented.then_some('\n'));
     }
 }
 

@@ -15,13 +15,13 @@ use crate::export::StatementError;
 use crate::import::{ImportError, SubmissionError};
 
 /// The request was not carried out. This says nothing about an earlier request with the same ids.
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
     /// A stable code, such as `invalid_request`, `unknown_bank` or `no_quorum`.
-    error: &'static str,
-    message: String,
+    pub error: &'static str,
+    pub message: String,
 }
 
 impl ApiError {
@@ -111,9 +111,9 @@ impl From<SubmissionError> for ApiError {
     fn from(error: SubmissionError) -> Self {
         match error {
             SubmissionError::File(error) => error.into(),
-            SubmissionError::Lookup { source, .. } | SubmissionError::DetailsSecret(source) => {
-                source.into()
-            }
+            SubmissionError::Lookup { source, .. }
+            | SubmissionError::DetailsSecret(source)
+            | SubmissionError::Accounts(source) => source.into(),
         }
     }
 }
@@ -127,7 +127,10 @@ impl From<BytesRejection> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let mut response = (self.status, Json(&self)).into_response();
-        let (name, value) = match self.status {
+        let status = self.status;
+        // `/v1/messages` replaces the body with the same error in ISO 20022.
+        response.extensions_mut().insert(self);
+        let (name, value) = match status {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
             StatusCode::TOO_MANY_REQUESTS => (header::RETRY_AFTER, "1"),
             _ => return response,

@@ -3,16 +3,17 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use dimora_types::{TransferKey, TransferResult, TransferStatus, UnknownReason};
+use dimora_types::TransferKey;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::calls::WaitSeconds;
 use super::error::ApiError;
 use super::extract::{Path, Query};
 use super::response::TransferResponse;
 use super::state::SharedGateway;
 use super::transfer_body::parse_id;
-use crate::report::{TransferReport, describe_missing_payment};
+use crate::report::{Status, describe_missing_payment};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -23,6 +24,10 @@ pub struct LookupOptions {
     /// Includes the receipt of this read.
     #[serde(default)]
     receipt: bool,
+    /// Waits up to this many seconds for the payee's decision on a pending transfer.
+    #[serde(default)]
+    #[param(value_type = u32, maximum = 60, required = false)]
+    wait_s: WaitSeconds,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -32,6 +37,9 @@ pub struct LookupResponse {
     payee: Option<String>,
     amount: Option<String>,
     currency: Option<String>,
+    /// The sum of the transfer's settled returns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    returned_amount: Option<String>,
 }
 
 /// Read a transfer's status
@@ -53,21 +61,12 @@ pub async fn get_transfer(
         Some(alias) => gateway.resolve_bank("payer", alias).await?,
         None => own_bank,
     };
-    let answer = gateway
-        .client()
-        .get_transfer(TransferKey { payer, id })
-        .await?;
-    let (status_code, status, height) = match answer.value {
-        // The record of a submission that was not executed only retains its id.
-        Some(record) if matches!(record.status, TransferStatus::Unknown(_)) => {
-            (StatusCode::NOT_FOUND, record.status, 0)
-        }
-        Some(record) => (StatusCode::OK, record.status, record.height),
-        None => (
-            StatusCode::NOT_FOUND,
-            TransferStatus::Unknown(UnknownReason::NotFound),
-            0,
-        ),
+    let key = TransferKey { payer, id };
+    let (mut report, answer) = gateway.read_transfer(key, options.wait_s).await?;
+    // The record of a submission that was not executed only retains its id.
+    let status_code = match report.status {
+        Status::Unknown => StatusCode::NOT_FOUND,
+        _ => StatusCode::OK,
     };
     let details = (answer.value.filter(|_| status_code == StatusCode::OK)).map(|it| it.details);
     let payee = match details {
@@ -75,13 +74,6 @@ pub async fn get_transfer(
         Some(details) => gateway.client().get_bank(details.payee).await?,
         None => None,
     };
-    let result = TransferResult {
-        status,
-        height,
-        is_duplicate: false,
-        is_replay: false,
-    };
-    let mut report = TransferReport::from_result(id, &result);
     if answer.value.is_none() && payer == own_bank {
         report.message = Some(describe_missing_payment("?payer=").into());
     }
@@ -93,6 +85,8 @@ pub async fn get_transfer(
         payee: payee.map(|bank| bank.name.to_string()),
         amount: details.map(|details| details.amount.format(details.currency)),
         currency: details.map(|details| details.currency.to_string()),
+        returned_amount: (answer.value)
+            .and_then(|it| Some(it.extension.returned?.format(it.details.currency))),
     };
     Ok((status_code, Json(response)))
 }

@@ -3,11 +3,14 @@
 
 mod accounts;
 mod batcher;
+mod calls;
 mod credits;
 mod error;
+mod events;
 mod extract;
 mod files;
 mod lookup;
+mod messages;
 mod resolutions;
 mod response;
 mod routes;
@@ -20,4 +23,5 @@ mod transfers;
 
 pub use routes::build_openapi;
 pub use server::{bind_listener, serve};
+pub use state::ServerOptions;
 pub use token::{Token, TokenError};

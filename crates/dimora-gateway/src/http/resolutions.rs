@@ -5,7 +5,7 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_types::{Decision, TransferKey};
+use dimora_types::{Decision, ReasonCode, TransferKey};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -32,6 +32,9 @@ pub struct ResolutionBody {
     #[schema(min_length = 1, example = "INV-1001")]
     id: String,
     decision: DecisionBody,
+    /// With `reject`, an ISO 20022 reason code for the payer.
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{4}$", example = "AC04")]
+    reason: Option<ReasonCode>,
 }
 
 /// Accept or reject an incoming two-phase transfer
@@ -54,25 +57,41 @@ pub async fn resolve_transfer(
         payer: gateway.resolve_bank("payer", &body.payer).await?,
         id,
     };
-    let (decision, expected_status) = match body.decision {
-        DecisionBody::Accept => (Decision::Accept, Status::Settled),
-        DecisionBody::Reject => (Decision::Reject, Status::Rejected),
+    let (decision, expected_status) = match (body.decision, body.reason) {
+        (DecisionBody::Accept, None) => (Decision::Accept, Status::Settled),
+        (DecisionBody::Accept, Some(_)) => {
+            return Err(ApiError::from_field("reason", "only `reject` takes one"));
+        }
+        (DecisionBody::Reject, reason) => (
+            reason.map_or(Decision::Reject, Decision::RejectFor),
+            Status::Rejected,
+        ),
     };
-    let start = Instant::now();
-    let answer = gateway.client().resolve_transfer(key, decision).await;
-    let report = match &answer {
-        Ok(answer) => TransferReport::from_result(id, &answer.value),
-        Err(error) => TransferReport::from_error(id, error),
+    let permit = gateway.pending_transfers.acquire_permits(1)?;
+    let (report, receipt, ledger_time) = if option.receipt {
+        // A receipt discloses its whole request, so this decision is not batched with others.
+        let start = Instant::now();
+        let answer = gateway.client().resolve_transfer(key, decision).await;
+        let ledger_time = start.elapsed();
+        let mut report = match &answer {
+            Ok(answer) => TransferReport::from_result(id, &answer.value),
+            Err(error) => TransferReport::from_error(id, error),
+        };
+        gateway.add_own_reason(&mut report, key, decision).await;
+        (
+            report,
+            option.select_receipt(answer.as_ref().ok()),
+            ledger_time,
+        )
+    } else {
+        let (report, ledger_time) = gateway.resolve_transfer(key, decision, permit.into()).await;
+        (report, None, ledger_time)
     };
-    let status = match &answer {
-        Ok(_) if report.status == expected_status => StatusCode::OK,
-        Ok(_) => StatusCode::CONFLICT,
-        Err(error) => get_failure_status(error.kind()),
+    let status = match report.failure {
+        Some(kind) => get_failure_status(kind),
+        None if report.status == expected_status => StatusCode::OK,
+        None => StatusCode::CONFLICT,
     };
-    let receipt = option.select_receipt(answer.as_ref().ok());
-    Ok(build_timed_response(
-        status,
-        &TransferResponse { report, receipt },
-        start.elapsed(),
-    ))
+    let response = TransferResponse { report, receipt };
+    Ok(build_timed_response(status, &response, ledger_time))
 }

@@ -12,18 +12,18 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use tower_http::timeout::RequestBodyTimeoutLayer;
-use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{
     Content, OneOfBuilder, Ref, RefOr, Response as ResponseObject, ResponseBuilder, Schema,
 };
+use utoipa::{OpenApi, PartialSchema as _};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
-use super::response::JSON_CONTENT_TYPE;
+use super::response::{JSON_CONTENT_TYPE, XML_CONTENT_TYPE};
 use super::state::{Gateway, SharedGateway};
-use super::{accounts, credits, files, lookup, resolutions, transfers};
+use super::{accounts, credits, files, lookup, messages, resolutions, transfers};
 
 const MAX_JSON_BYTES: usize = 8 << 20;
 const MAX_FILE_BYTES: usize = 64 << 20;
@@ -71,6 +71,7 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(accounts::get_accounts))
         .routes(routes!(accounts::get_statement))
         .routes(routes!(credits::watch_credits))
+        .routes(routes!(messages::send_message, messages::watch_messages))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .merge(file_routes.layer(DefaultBodyLimit::max(MAX_FILE_BYTES)))
 }
@@ -88,6 +89,15 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
             let responses = &mut operation.responses.responses;
             let response = build_error_response(description, responses.get(status));
             responses.insert(status.to_owned(), response);
+        }
+    }
+    let path = document.paths.paths.get_mut(messages::MESSAGES_PATH);
+    if let Some(operation) = path.and_then(|path| path.post.as_mut()) {
+        for (status, description) in ERROR_RESPONSES {
+            let content = Content::new(Some(String::schema()));
+            let response = ResponseBuilder::new().description(description);
+            let response = response.content(XML_CONTENT_TYPE, content);
+            (operation.responses.responses).insert(status.to_owned(), response.into());
         }
     }
     document
@@ -116,6 +126,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
     Router::from(list_routes())
         .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
         .route_layer(middleware::from_fn_with_state(gateway.clone(), check_token))
+        .route_layer(middleware::from_fn(messages::convert_errors))
         .route("/openapi.json", get(async || Json(build_openapi())))
         .route("/health", get(async || "ok\n"))
         .fallback(async move || ApiError::new(StatusCode::NOT_FOUND, "unknown_path", unknown_path))

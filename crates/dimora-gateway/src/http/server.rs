@@ -16,8 +16,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Semaphore, watch};
 
 use super::routes::build_router;
-use super::state::Gateway;
-use super::token::Token;
+use super::state::{Gateway, ServerOptions};
 
 /// Further connections are closed at once. In the listen backlog they would wait for
 /// `IDLE_TIMEOUT` behind idle ones.
@@ -50,12 +49,12 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub async fn serve(
     listener: TcpListener,
     keyring: DetailsKeyring,
-    token: Token,
+    options: ServerOptions,
     shutdown: impl Future<Output = ()>,
 ) {
     let drain_timeout = keyring.client().timeout() + Duration::from_secs(1);
     let (shutdown_sender, shutdown_receiver) = watch::channel(());
-    let gateway = Arc::new(Gateway::new(keyring, token, shutdown_receiver));
+    let gateway = Arc::new(Gateway::new(keyring, options, shutdown_receiver));
     let router = build_router(gateway.clone());
     let mut builder = http1::Builder::new();
     builder

@@ -1,15 +1,17 @@
 //! What the handlers share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use dimora_client::{Client, DetailsKeyring};
-use dimora_types::BankId;
+use dimora_client::{Client, DetailsKeyring, OutcomeWatch};
+use dimora_types::{BankId, Resolution, TransferId, TransferKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::batcher::Batcher;
 use super::error::ApiError;
 use super::token::Token;
 use crate::banks::BankResolver;
+use crate::redating::AmendableTransfer;
 
 const MAX_PENDING_TRANSFER_COUNT: usize = 131_072;
 const MAX_FILE_COUNT: usize = 4;
@@ -17,9 +19,22 @@ const MAX_STREAM_COUNT: usize = 32;
 
 pub type SharedGateway = axum::extract::State<Arc<Gateway>>;
 
+pub struct ServerOptions {
+    pub token: Token,
+    /// The time from the acceptance of an instant payment to its expiry.
+    pub instant_timeout: Duration,
+}
+
 pub struct Gateway {
     pub banks: BankResolver,
-    pub batcher: Batcher,
+    /// See [`BankResolver::with_shared_lookups`].
+    pub message_banks: BankResolver,
+    own_bank: BankId,
+    pub plain_transfers: Batcher<AmendableTransfer>,
+    pub sealed_transfers: Batcher<AmendableTransfer>,
+    pub resolutions: Batcher<Resolution>,
+    pub outcomes: OutcomeWatch,
+    pub instant_timeout: Duration,
     pub token: Token,
     pub pending_transfers: Limit,
     pub files: Limit,
@@ -29,12 +44,25 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(keyring: DetailsKeyring, token: Token, shutdown: watch::Receiver<()>) -> Self {
-        keyring.client().connect();
+    /// The client of `keyring` must have the key of a bank.
+    pub fn new(
+        keyring: DetailsKeyring,
+        options: ServerOptions,
+        shutdown: watch::Receiver<()>,
+    ) -> Self {
+        let client = keyring.client();
+        client.connect();
+        let banks = BankResolver::new(keyring.clone());
         Self {
-            batcher: Batcher::start(keyring.clone()),
-            banks: BankResolver::new(keyring),
-            token,
+            message_banks: banks.with_shared_lookups(),
+            banks,
+            own_bank: client.bank().expect("a gateway has the key of a bank"),
+            plain_transfers: Batcher::start(keyring.clone()),
+            sealed_transfers: Batcher::start(keyring.clone()),
+            resolutions: Batcher::start(keyring.clone()),
+            outcomes: OutcomeWatch::new(client.clone()),
+            instant_timeout: options.instant_timeout,
+            token: options.token,
             pending_transfers: Limit::new("unanswered transfers", MAX_PENDING_TRANSFER_COUNT),
             files: Limit::new("concurrent file imports", MAX_FILE_COUNT),
             streams: Limit::new("concurrent credit feeds and exports", MAX_STREAM_COUNT),
@@ -44,6 +72,13 @@ impl Gateway {
 
     pub fn client(&self) -> &Client {
         self.banks.client()
+    }
+
+    pub fn get_own_key(&self, id: TransferId) -> TransferKey {
+        TransferKey {
+            payer: self.own_bank,
+            id,
+        }
     }
 
     /// Resolves the name, BIC or member id in `field`.

@@ -1,15 +1,21 @@
 //! A transfer as JSON, and its conversion to what the bank signs.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use dimora_client::read_wall_clock;
-use dimora_types::{Amount, BankId, Currency, RepeatChecks, Transfer, TransferId};
+use dimora_types::{
+    Amount, BankId, Currency, ReasonCode, RepeatChecks, Return, Transfer, TransferId,
+};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::parse_optional_time;
+use crate::details::CustomerDetails;
 use crate::import::{WrittenId, derive_text_id, normalize_reference};
+use crate::redating::AmendableTransfer;
+use crate::two_phase::make_instant;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +47,33 @@ pub struct TransferBody {
     /// In a bulk request, chains the transfer to the next: all of a chain succeed, or none.
     #[serde(default)]
     is_linked: bool,
+    /// Makes it a two-phase transfer that expires at the gateway's instant timeout after `created_at`, or now.
+    #[serde(default)]
+    is_instant: bool,
+    /// Customer details, with the element names of a pacs.008 transaction. Only the payee can read them.
+    #[schema(value_type = Option<Object>)]
+    details: Option<CustomerDetails>,
+    /// The transfer from the payee that this one returns, wholly or in part.
+    return_of: Option<ReturnBody>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReturnBody {
+    #[schema(min_length = 1)]
+    id: String,
+    /// An ISO 20022 reason code; default `MS03`.
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{4}$", example = "AC04")]
+    reason: Option<ReasonCode>,
+}
+
+impl ReturnBody {
+    fn build_return(&self) -> Result<Return, ApiError> {
+        Ok(Return {
+            original_id: parse_id(&self.id).map_err(|error| error.prefix_path("return_of"))?,
+            reason: self.reason.unwrap_or(ReasonCode::UNSPECIFIED),
+        })
+    }
 }
 
 impl TransferBody {
@@ -50,7 +83,12 @@ impl TransferBody {
         &self,
         payees: &HashMap<&str, BankId>,
         is_last: bool,
-    ) -> Result<Transfer, ApiError> {
+        instant_timeout: Duration,
+    ) -> Result<AmendableTransfer, ApiError> {
+        if self.return_of.is_some() && (self.is_two_phase || self.is_instant || self.is_linked) {
+            let cause = "a return is neither two-phase, instant nor linked";
+            return Err(ApiError::from_field("return_of", cause));
+        }
         if self.is_linked && is_last {
             return Err(ApiError::from_field(
                 "is_linked",
@@ -64,7 +102,7 @@ impl TransferBody {
             .id
             .parse()
             .map_err(|cause| ApiError::from_field("id", cause))?;
-        let transfer = Transfer {
+        let mut transfer = Transfer {
             id: id.id,
             amount: amount.map_err(|cause| ApiError::from_field("amount", cause))?,
             currency: self.currency,
@@ -77,9 +115,19 @@ impl TransferBody {
                 .ok_or_else(|| ApiError::from_unknown_bank("payee", &self.payee))?,
             repeat_checks: RepeatChecks::NONE,
             details: None,
-            return_of: None,
+            return_of: (self.return_of.as_ref().map(ReturnBody::build_return)).transpose()?,
         };
-        Ok(id.complete_transfer(transfer, created_at))
+        if self.is_instant {
+            let accepted_at = created_at.unwrap_or(transfer.created_at);
+            make_instant(&mut transfer, accepted_at.saturating_add(instant_timeout));
+        }
+        let details = self.details.as_ref().map(CustomerDetails::to_checked_json);
+        let details =
+            (details.transpose()).map_err(|cause| ApiError::from_field("details", cause))?;
+        let mut item =
+            AmendableTransfer::new(id.complete_transfer(transfer, created_at), &self.payee);
+        item.details = details.map(|json| json.as_bytes().into());
+        Ok(item)
     }
 }
 

@@ -1,21 +1,22 @@
 //! Sends transfers, singly or in bulk.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile, count_fitting_transfers};
+use dimora_types::{MAX_REQUEST_TRANSFER_COUNT, ReceiptFile};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
+use super::calls::WaitSeconds;
 use super::error::ApiError;
 use super::extract::{JsonBody, Query};
 use super::response::{ReceiptOption, TransferResponse, build_timed_response, get_failure_status};
-use super::state::SharedGateway;
+use super::state::{Gateway, SharedGateway};
 use super::transfer_body::TransferBody;
 use crate::guards::GuardClashes;
-use crate::redating::AmendableTransfer;
+use crate::redating::{AmendableTransfer, count_fitting_items};
 use crate::report::{Status, StatusCounts, TransferReport, send_and_report};
 
 #[derive(Deserialize, ToSchema)]
@@ -38,11 +39,24 @@ pub struct BulkResponse {
     receipt: Option<ReceiptFile>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct SendOptions {
+    /// Includes the receipt, which `dimora verify receipt` checks offline.
+    #[serde(default)]
+    receipt: bool,
+    /// Waits up to this many seconds for the payee's decision on a two-phase transfer.
+    #[serde(default)]
+    #[param(value_type = u32, maximum = 60, required = false)]
+    wait_s: WaitSeconds,
+}
+
 /// Pay one transfer
 ///
 /// Waits for the verified outcome. After `unknown`, a timeout or a lost connection, send the same
 /// body again: the transfer executes at most once.
-#[utoipa::path(post, path = "/v1/transfers", params(ReceiptOption), request_body = TransferBody, responses(
+#[utoipa::path(post, path = "/v1/transfers", params(SendOptions), request_body = TransferBody, responses(
     (status = 200, description = "`settled`", body = TransferResponse),
     (status = 202, description = "`pending`: reserved until the payee decides", body = TransferResponse),
     (status = 403, description = "`unknown`: the nodes refuse this key or cluster file; remove the cause, then send it again", body = TransferResponse),
@@ -53,24 +67,18 @@ pub struct BulkResponse {
 ))]
 pub async fn send_transfer(
     State(gateway): SharedGateway,
-    Query(option): Query<ReceiptOption>,
+    Query(options): Query<SendOptions>,
     JsonBody(body): JsonBody<TransferBody>,
 ) -> Result<Response, ApiError> {
     let permit = gateway.pending_transfers.acquire_permits(1)?;
     let payees = gateway.banks.find_bank_ids(vec![&body.payee]).await?;
-    let transfer = body.build_transfer(&payees, true)?;
-    let item = AmendableTransfer::new(transfer, &body.payee);
-    let (report, receipt, ledger_time) = if option.receipt {
-        // A receipt discloses its whole request, so this transfer is not batched with others.
-        let start = Instant::now();
-        let (mut reports, answer) = send_and_report(gateway.banks.keyring(), vec![item]).await;
-        (
-            reports.remove(0),
-            option.select_receipt(answer.as_ref()),
-            start.elapsed(),
-        )
+    let item = body.build_transfer(&payees, true, gateway.instant_timeout)?;
+    let (report, receipt, ledger_time) = if options.receipt {
+        send_with_receipt(&gateway, item, options.wait_s).await
     } else {
-        let (report, ledger_time) = gateway.batcher.send_transfer(item, permit).await;
+        let (report, ledger_time) = gateway
+            .send_transfer(item, permit.into(), options.wait_s)
+            .await;
         (report, None, ledger_time)
     };
     Ok(build_timed_response(
@@ -78,6 +86,28 @@ pub async fn send_transfer(
         &TransferResponse { report, receipt },
         ledger_time,
     ))
+}
+
+/// A receipt discloses its whole request, so `item` is not batched with others.
+async fn send_with_receipt(
+    gateway: &Gateway,
+    item: AmendableTransfer,
+    wait: WaitSeconds,
+) -> (TransferReport, Option<ReceiptFile>, Duration) {
+    let key = gateway.get_own_key(item.transfer.id);
+    let wait = (item.transfer.is_two_phase).then(|| gateway.start_wait(key, wait));
+    let start = Instant::now();
+    let (mut reports, answer) = send_and_report(gateway.banks.keyring(), vec![item]).await;
+    let (mut report, ledger_time) = (reports.remove(0), start.elapsed());
+    let mut receipt = answer.map(|answer| answer.to_receipt_file());
+    let first_status = report.status;
+    gateway.add_decision(&mut report, key, wait.flatten()).await;
+    if report.status != first_status {
+        // The first receipt proves only the reservation.
+        let answer = gateway.client().get_transfer(key).await;
+        receipt = answer.ok().map(|answer| answer.to_receipt_file());
+    }
+    (report, receipt, ledger_time)
 }
 
 /// Pay up to 8,192 transfers
@@ -105,18 +135,30 @@ pub async fn send_bulk_transfers(
     let aliases = body.transfers.iter().map(|item| item.payee.as_str());
     let payees = gateway.banks.find_bank_ids(aliases.collect()).await?;
     for (index, item) in body.transfers.iter().enumerate() {
-        let transfer = item.build_transfer(&payees, index + 1 == count);
+        let transfer = item.build_transfer(&payees, index + 1 == count, gateway.instant_timeout);
         transfers
             .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
     }
-    let guards = transfers.iter().map(|it| Ok(it.repeat_checks.guards));
+    let guards = transfers
+        .iter()
+        .map(|it| Ok(it.transfer.repeat_checks.guards));
     let clashes = GuardClashes::find(guards)?;
-    for transfer in &mut transfers {
-        clashes.resolve_guards(&mut transfer.repeat_checks.guards);
+    for item in &mut transfers {
+        clashes.resolve_guards(&mut item.transfer.repeat_checks.guards);
     }
-    let fitting_count = count_fitting_transfers(&transfers);
+    if let Some(index) = (1..count).find(|index| {
+        transfers[*index].transfer.return_of.is_some() && transfers[index - 1].transfer.is_linked
+    }) {
+        let field = format!("transfers[{index}].return_of");
+        return Err(ApiError::from_field(
+            &field,
+            "a return cannot be in a chain",
+        ));
+    }
+    let fitting_count = count_fitting_items(transfers.iter());
     if fitting_count < count {
-        let message = format!("with these references, a request holds {fitting_count} transfers");
+        let message =
+            format!("with these references and details, a request holds {fitting_count} transfers");
         return Err(ApiError::new(
             StatusCode::PAYLOAD_TOO_LARGE,
             "invalid_body",
@@ -124,10 +166,17 @@ pub async fn send_bulk_transfers(
         ));
     }
     let start = Instant::now();
-    let items = (transfers.into_iter().zip(&body.transfers))
-        .map(|(transfer, body)| AmendableTransfer::new(transfer, &body.payee));
-    let (transfers, answer) = send_and_report(gateway.banks.keyring(), items.collect()).await;
+    let (mut transfers, answer) = send_and_report(gateway.banks.keyring(), transfers).await;
     let ledger_time = start.elapsed();
+    let add_reason = async |report: &mut TransferReport| {
+        gateway
+            .add_decision(report, gateway.get_own_key(report.id), None)
+            .await;
+    };
+    let rejections = transfers
+        .iter_mut()
+        .filter(|it| it.status == Status::Rejected);
+    futures::future::join_all(rejections.map(add_reason).collect::<Vec<_>>()).await;
     let mut counts = StatusCounts::default();
     transfers
         .iter()

@@ -49,6 +49,11 @@ impl Agents {
         position: u64,
     ) -> io::Result<()> {
         self.payees.entry(payee).or_insert(position);
+        self.add_checks(checks, position)
+    }
+
+    /// A check that names a payee needs [`Self::add_transfer`] instead.
+    pub fn add_checks(&mut self, checks: Vec<AgentCheck>, position: u64) -> io::Result<()> {
         for check in checks {
             let checks = match check.kind {
                 AliasKind::FreeText => &mut self.text_checks,

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use dimora_types::{
-    Currency, InvalidLabel, Label, MoneyError, ReferenceError, TransferId, UnknownCurrency,
+    Currency, InvalidLabel, InvalidReasonCode, Label, MoneyError, ReferenceError, TransferId,
+    UnknownCurrency,
 };
 
 use super::number::NumberError;
@@ -22,12 +23,28 @@ pub enum ImportError {
     Io(#[from] std::io::Error),
 }
 
+impl ImportError {
+    /// Returns the problem without the names of its fields.
+    pub(super) fn find_cause(&self) -> Option<&Problem> {
+        let Self::Invalid { problem, .. } = self else {
+            return None;
+        };
+        let mut problem = &**problem;
+        while let Problem::Field { cause, .. } = problem {
+            problem = cause;
+        }
+        Some(problem)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
     File,
     Row(u64),
     /// The number of a `CdtTrfTxInf` element in the file, from 1.
     Transaction(u64),
+    /// The number of a transaction in a message about earlier payments, from 1.
+    Exception(u64),
     /// An element, and the number of bytes read when the problem was found.
     Element {
         path: String,
@@ -43,6 +60,7 @@ impl fmt::Display for Location {
             Self::File => write!(formatter, "invalid file"),
             Self::Row(number) => write!(formatter, "row {number}"),
             Self::Transaction(number) => write!(formatter, "CdtTrfTxInf[{number}]"),
+            Self::Exception(number) => write!(formatter, "transaction {number}"),
             Self::Element { path, offset } if path.is_empty() => write!(formatter, "byte {offset}"),
             Self::Element { path, offset } => write!(formatter, "element {path}, byte {offset}"),
             Self::Message(message_id) => write!(formatter, "GrpHdr of message {message_id:?}"),
@@ -331,6 +349,23 @@ pub enum Problem {
         dimora_types::MAX_DETAILS_BYTES
     )]
     DetailsTooLarge,
+    #[error(
+        "an instant payment needs a time with its UTC offset, such as 2027-01-31T17:00:00.250Z"
+    )]
+    ImpreciseAcceptance,
+    #[error(
+        "it does not identify the original payment; add OrgnlUETR, or OrgnlMsgId and OrgnlMsgNmId \
+         with the original's identifiers"
+    )]
+    UnidentifiedOriginal,
+    #[error("OrgnlUETR is not that of the payment that was delivered as message {0:?}")]
+    TwoOriginals(String),
+    #[error(
+        "expected pacs.008, pacs.009, pacs.002, pacs.004, pacs.028, camt.056 or camt.029, found {0}"
+    )]
+    UnsupportedMessageType(String),
+    #[error(transparent)]
+    ReasonCode(#[from] InvalidReasonCode),
     #[error("the text exceeds {max_bytes} bytes")]
     TextTooLong { max_bytes: usize },
     #[error("control total {declared} does not match the transactions, which give {actual}")]

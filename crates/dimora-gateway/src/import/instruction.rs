@@ -123,7 +123,22 @@ impl OriginalIds {
         Uuid::new_v5(&MESSAGE_ID_NAMESPACE, name.as_bytes()).into()
     }
 
-    /// Returns `pacs.008` or `pacs.009`.
+    /// Derives the id of a return, a recall or its answer, which concerns `original_id`. Its own
+    /// identifier is `instruction_id`. Only without one do `MsgId` and `number_in_message` take part.
+    pub(super) fn derive_linked_id(
+        &self,
+        original_id: TransferId,
+        number_in_message: u64,
+    ) -> TransferId {
+        let identifier = match self.list_identifiers()[0] {
+            "" => &format!("\0{}\0{number_in_message}", self.message_id),
+            identifier => identifier,
+        };
+        let name = format!("{}\0{original_id}\0{identifier}", self.get_message_type());
+        Uuid::new_v5(&MESSAGE_ID_NAMESPACE, name.as_bytes()).into()
+    }
+
+    /// Returns the type without its version, such as `pacs.008`.
     pub(super) fn get_message_type(&self) -> &str {
         (self.message_name.get(.."pacs.008".len())).unwrap_or_default()
     }

@@ -1,4 +1,4 @@
-//! Payment files: CSV, and ISO 20022 pacs.008 and pacs.009.
+//! Payment files in CSV, pacs.008 or pacs.009, and single ISO 20022 messages.
 //!
 //! [`PaymentFile::read`] checks a whole file before any of it can be sent. Whatever could change
 //! the amount, currency, payer, payee, time or kind of a payment is obeyed or refused.
@@ -11,6 +11,7 @@ mod dates;
 mod error;
 mod id_variants;
 pub(crate) mod instruction;
+mod message;
 mod number;
 mod options;
 mod pacs;
@@ -18,6 +19,7 @@ mod payee_variants;
 mod payment_file;
 mod submission;
 mod text_id;
+mod transaction;
 mod transfer_builder;
 mod units;
 mod unset_id;
@@ -28,6 +30,7 @@ pub use csv::{TableRow, read_table};
 pub use dates::{IdForm, TimeRange, find_creation_time, generate_dated_id};
 pub use error::{ImportError, Location, Problem};
 pub use instruction::{Instruction, OriginalIds, derive_text_id, normalize_reference};
+pub use message::{Action, IsoMessage, PlannedTransaction, Rejection};
 pub use number::{DecimalSeparator, NumberError};
 pub use options::{Encoding, ImportOptions};
 pub use payment_file::{FileFormat, MAX_FILE_TRANSFER_COUNT, PaymentFile};

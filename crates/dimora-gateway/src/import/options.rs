@@ -7,6 +7,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use quick_xml::events::{BytesDecl, Event};
 
 use super::error::{ImportError, Location, Problem};
+use super::instruction::OriginalIds;
 use super::number::DecimalSeparator;
 use super::words::split_words;
 
@@ -63,7 +64,17 @@ pub struct ImportOptions {
 pub(super) struct Decoding {
     pub encoding: Encoding,
     /// The name of a stated encoding that a UTF-8 byte order mark has overridden.
-    pub overridden_name: Option<&'static str>,
+    overridden_name: Option<&'static str>,
+}
+
+impl Decoding {
+    /// Earlier releases derived an id that is not ASCII in the overridden encoding.
+    pub fn check_id(&self, original: &OriginalIds) -> Result<(), Problem> {
+        match self.overridden_name {
+            Some(name) if original.has_non_ascii_id() => Err(Problem::UnexpectedUtf8(name)),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl ImportOptions {

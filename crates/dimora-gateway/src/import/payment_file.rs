@@ -20,7 +20,8 @@ use super::error::{ImportError, Location, Problem};
 use super::id_variants::{Sample, SampleRows};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
-use super::pacs::read_pacs;
+use super::pacs::{InputKind, read_pacs};
+use super::transaction::Transaction;
 use crate::spool::{KEYS_PER_PASS, MAX_MEMORY_SPOOL_BYTES, read_spool};
 
 pub const MAX_FILE_TRANSFER_COUNT: u64 = 10_000_000;
@@ -93,16 +94,9 @@ impl PaymentFile {
         let encoding = options.encoding.and_then(|it| it.0);
         let mut latest_dates: Option<(TimeRange, u64)> = None;
         let (now, mut has_undated_transfer) = (read_wall_clock(), false);
-        let accept = |instruction: Instruction, checks| {
-            // Earlier releases derived such an id in the overridden encoding.
-            if let Some(name) = decoding
-                .overridden_name
-                .filter(|_| instruction.original.has_non_ascii_id())
-            {
-                return Err(
-                    Problem::UnexpectedUtf8(name).at(format.get_location(instruction.position))
-                );
-            }
+        let mut accept = |instruction: Instruction, checks| {
+            (decoding.check_id(&instruction.original))
+                .map_err(|problem| problem.at(format.get_location(instruction.position)))?;
             transfer_count += 1;
             first_id.get_or_insert(instruction.id);
             if format == FileFormat::Csv {
@@ -138,7 +132,11 @@ impl PaymentFile {
                 ignored_columns = header.list_ignored_columns();
                 read_csv(text, &header, options, now, accept)
             }
-            FileFormat::Iso20022 => read_pacs(text, options, now, accept),
+            FileFormat::Iso20022 => read_pacs(text, options, InputKind::File, now, |it| match it {
+                Transaction::Payment(payment) => accept(payment.instruction, payment.checks),
+                Transaction::Invalid(invalid) => Err(invalid.error),
+                Transaction::Exception(_) => unreachable!("a file has no readable exception"),
+            }),
         };
         check_limit("bytes", MAX_FILE_BYTES - input.limit(), MAX_FILE_BYTES - 1)?;
         result?;

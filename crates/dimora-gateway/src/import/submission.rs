@@ -35,6 +35,8 @@ pub enum SubmissionError {
     File(#[from] ImportError),
     #[error("the lookup of bank {:?} failed", alias.as_str())]
     Lookup { alias: Label, source: ClientError },
+    #[error("the read of the accounts failed")]
+    Accounts(#[source] ClientError),
     #[error("the customer details cannot be encrypted")]
     DetailsSecret(#[source] ClientError),
 }

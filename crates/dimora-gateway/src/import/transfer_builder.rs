@@ -1,5 +1,6 @@
 //! Turns an instruction into the transfer that the bank signs.
 
+use std::borrow::Borrow;
 use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use dimora_types::{BankId, Label, RepeatChecks, Timestamp, Transfer};
 use encoding_rs::{Encoding, UTF_8};
 
-use super::dates::{find_creation_time, get_id_time};
+use super::dates::{TimeRange, find_creation_time, get_id_time};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::{FileFormat, PaymentFile};
@@ -37,30 +38,70 @@ impl TransferBuilder {
             encoding: file.encoding,
             options: file.options.clone(),
             payees,
-            default_time,
-            id_window,
-            clashes: GuardClashes::default(),
+            ..Self::for_message(UTF_8, default_time, id_window)
         };
-        let get_guards =
-            |item: Instruction| builder.build_transfer(&item).transfer.repeat_checks.guards;
-        let clashes =
-            GuardClashes::find(file.read_instructions()?.map(|item| item.map(get_guards)))?;
-        builder.clashes = clashes;
+        builder.find_clashes(file.read_instructions()?)?;
         Ok(builder)
     }
 
-    pub fn build_transfer(&self, item: &Instruction) -> AmendableTransfer {
-        let date = self.find_date(item);
-        let created_at = date.unwrap_or(self.default_time);
+    /// The caller adds the payees, and calls [`Self::find_clashes`].
+    pub fn for_message(
+        encoding: &'static Encoding,
+        default_time: Timestamp,
+        id_window: Duration,
+    ) -> Self {
+        Self {
+            format: FileFormat::Iso20022,
+            encoding,
+            options: ImportOptions::default(),
+            payees: HashMap::new(),
+            default_time,
+            id_window,
+            clashes: GuardClashes::default(),
+        }
+    }
+
+    /// Keeps the guards of `instructions`, which are all of the input, from conflicting with each other.
+    pub fn find_clashes(
+        &mut self,
+        instructions: impl Iterator<Item = io::Result<impl Borrow<Instruction>>>,
+    ) -> io::Result<()> {
+        let get_guards =
+            |item: &Instruction| self.derive_guards(&self.build_plain_transfer(item), item);
+        let guards = instructions.map(|item| Ok(get_guards(item?.borrow())));
+        self.clashes = GuardClashes::find(guards)?;
+        Ok(())
+    }
+
+    fn build_plain_transfer(&self, item: &Instruction) -> Transfer {
+        let created_at = self.find_date(item).unwrap_or(self.default_time);
         let payee = self.payees[&item.payee];
-        let mut transfer = Transfer {
+        Transfer {
             reference: item.reference.clone(),
             ..Transfer::new(item.id, payee, item.amount, item.currency, created_at)
-        };
+        }
+    }
+
+    /// Dates a transfer that has no instruction by the `dates` of its message.
+    pub fn date_transfer(
+        &self,
+        mut transfer: Transfer,
+        dates: Option<TimeRange>,
+    ) -> AmendableTransfer {
+        transfer.created_at = dates.map_or(self.default_time, |it| it.choose_time(self.id_window));
+        transfer.repeat_checks.is_undated = dates.is_none();
+        let mut transfer = AmendableTransfer::new(transfer, "");
+        transfer.is_due = true;
+        transfer
+    }
+
+    pub fn build_transfer(&self, item: &Instruction) -> AmendableTransfer {
+        let mut transfer = self.build_plain_transfer(item);
+        let created_at = transfer.created_at;
         let mut guards = self.derive_guards(&transfer, item);
         self.clashes.resolve_guards(&mut guards);
         transfer.repeat_checks = RepeatChecks {
-            is_undated: date.is_none(),
+            is_undated: self.find_date(item).is_none(),
             guards,
             customer_digest: item.customer_digest,
         };

@@ -1,13 +1,15 @@
 //! Waits for the answer about one transfer, prints it and saves its receipt.
 
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Result;
-use dimora_client::{Client, ClientError, Verified};
-use dimora_gateway::report::describe_status;
+use dimora_client::{Client, ClientError, OutcomeWatch, Verified};
+use dimora_gateway::report::{describe_missing_payment, describe_status};
+use dimora_gateway::two_phase::OutcomeWait;
 use dimora_types::{
-    BankId, Currency, Height, Money, Operation, Query, ReceiptFile, TransferId, TransferResult,
-    TransferStatus,
+    BankId, Currency, Height, Money, Operation, Query, ReasonCode, ReceiptFile, TransferId,
+    TransferKey, TransferRecord, TransferResult, TransferStatus, UnknownReason,
 };
 use serde::Serialize;
 
@@ -16,6 +18,8 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::files::OutputFile;
 use crate::output::{Output, format_bank, print_diagnostic};
 use crate::signals::wait_for_interruption;
+
+type Lookup = Verified<Option<TransferRecord>>;
 
 /// One request about one transfer, from its preparation to its report.
 pub(super) struct Call {
@@ -30,6 +34,12 @@ struct Report {
     id: TransferId,
     status: &'static str,
     reason: Option<&'static str>,
+    /// The ISO 20022 code with which the payee has rejected the transfer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    iso_reason: Option<ReasonCode>,
+    /// The sum of the transfer's settled returns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    returned_amount: Option<String>,
     /// The reason in words.
     message: Option<String>,
     /// The block in which the transfer reached `status`.
@@ -82,9 +92,56 @@ impl Call {
         });
     }
 
-    /// Replaces the description of the result code.
-    pub fn set_message(&mut self, message: String) {
-        self.report.message = Some(message);
+    pub fn set_payee_reason(&mut self, reason: Option<ReasonCode>) {
+        self.report.iso_reason = reason;
+    }
+
+    /// Must precede the request that finds `key` pending.
+    pub fn start_wait(&self, key: TransferKey, timeout: Option<Duration>) -> Option<OutcomeWait> {
+        Some(OutcomeWait::new(
+            &OutcomeWatch::new(self.client.clone()),
+            key,
+            timeout?,
+        ))
+    }
+
+    /// If `result` is pending and the payee decides during `wait`, returns a read that proves it.
+    pub async fn wait_for_decision(
+        &self,
+        key: TransferKey,
+        result: TransferResult,
+        wait: Option<OutcomeWait>,
+    ) -> Option<Lookup> {
+        let wait = wait.filter(|_| result.status == TransferStatus::Pending)?;
+        let read_decision = async {
+            match wait.wait_for_outcome(result.height).await {
+                Some(_) => self.client.get_transfer(key).await.map(Some),
+                None => Ok(None),
+            }
+        };
+        self.wait_for(read_decision).await.ok()?
+    }
+
+    /// Like [`Self::finish`], for a read of the transfer `key`.
+    pub fn finish_lookup(
+        mut self,
+        key: TransferKey,
+        answer: Result<Lookup, ClientError>,
+        output: Output,
+    ) -> CommandResult {
+        let not_found = TransferStatus::Unknown(UnknownReason::NotFound);
+        let mut result =
+            TransferResult::new(not_found, answer.as_ref().map_or(0, Verified::height));
+        if let Some(record) = answer.as_ref().ok().and_then(|answer| answer.value) {
+            let (amount, currency) = (record.details.amount, record.details.currency);
+            self.describe(key.payer, record.details.payee, Money { amount, currency });
+            self.report.iso_reason = record.extension.payee_reason;
+            self.report.returned_amount = record.extension.returned.map(|it| it.format(currency));
+            result = TransferResult::new(record.status, record.height);
+        } else if key.payer == self.bank {
+            self.report.message = Some(describe_missing_payment("--from"));
+        }
+        self.finish(answer, |_| result, output)
     }
 
     /// A signal ends the wait like a timeout, so that the id is still printed.
@@ -184,6 +241,12 @@ impl fmt::Display for Report {
         }
         if let Some(message) = &self.message {
             write!(formatter, ": {message}")?;
+        }
+        if let Some(code) = self.iso_reason {
+            write!(formatter, " ({code})")?;
+        }
+        if let Some(amount) = &self.returned_amount {
+            write!(formatter, "\nreturned: {amount}")?;
         }
         if self.is_duplicate {
             write!(

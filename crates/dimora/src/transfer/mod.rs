@@ -11,20 +11,17 @@ mod import_report;
 mod send;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use dimora_client::Verified;
 use dimora_gateway::import::derive_text_id;
-use dimora_gateway::report::describe_missing_payment;
-use dimora_types::{
-    Decision, Money, TransferId, TransferKey, TransferResult, TransferStatus, UnknownReason,
-};
+use dimora_types::{Decision, ReasonCode, TransferId, TransferKey, TransferResult};
 
 use self::call::Call;
 use self::send::{SendOptions, send_transfer};
 use crate::exit::{CommandResult, ExitStatus};
-use crate::options::{ClientOptions, resolve_bank};
+use crate::options::{ClientOptions, parse_duration, resolve_bank};
 use crate::output::Output;
 
 pub const SEND_EXAMPLE: &str = "Example:
@@ -51,7 +48,13 @@ pub enum Command {
     #[command(after_help = "Example:
   dimora transfer reject 0b1c7a52-6f0e-4d4b-9a55-3d6f1f2f8c11 --from bank-1 \\
     --cluster demo/cluster.toml --key demo/banks/bank-2.key")]
-    Reject(ResolveOptions),
+    Reject {
+        /// An ISO 20022 reason code for the payer, such as AC04
+        #[arg(long, value_name = "CODE")]
+        reason: Option<ReasonCode>,
+        #[command(flatten)]
+        options: ResolveOptions,
+    },
 }
 
 #[derive(Args)]
@@ -62,6 +65,9 @@ pub struct ShowOptions {
     /// The payer, for a transfer to this bank [default: this bank]
     #[arg(long, value_name = "BANK")]
     from: Option<String>,
+    /// Wait up to this long for the payee's decision on a pending transfer
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    wait: Option<Duration>,
     #[command(flatten)]
     common: CommonOptions,
 }
@@ -94,7 +100,10 @@ impl Command {
             Self::Import(command) => command.run(output).await,
             Self::Show(options) => show_transfer(options, output).await,
             Self::Accept(options) => resolve_transfer(options, Decision::Accept, output).await,
-            Self::Reject(options) => resolve_transfer(options, Decision::Reject, output).await,
+            Self::Reject { reason, options } => {
+                let decision = reason.map_or(Decision::Reject, Decision::RejectFor);
+                resolve_transfer(options, decision, output).await
+            }
         }
     }
 }
@@ -105,7 +114,7 @@ fn parse_existing_id(text: &str) -> Result<TransferId> {
 }
 
 async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {
-    let mut call = Call::prepare(&options.common, options.id).await?;
+    let call = Call::prepare(&options.common, options.id).await?;
     let payer = match &options.from {
         Some(alias) => resolve_bank(&call.client, alias).await?.id,
         None => call.bank,
@@ -114,25 +123,13 @@ async fn show_transfer(options: ShowOptions, output: Output) -> CommandResult {
         payer,
         id: options.id,
     };
-    let answer = call.wait_for(call.client.get_transfer(key)).await;
-    let mut result = TransferResult {
-        status: TransferStatus::Unknown(UnknownReason::NotFound),
-        height: answer.as_ref().map_or(0, Verified::height),
-        is_duplicate: false,
-        is_replay: false,
-    };
-    if let Ok(Verified {
-        value: Some(record),
-        ..
-    }) = &answer
-    {
-        let (amount, currency) = (record.details.amount, record.details.currency);
-        call.describe(payer, record.details.payee, Money { amount, currency });
-        (result.status, result.height) = (record.status, record.height);
-    } else if payer == call.bank {
-        call.set_message(describe_missing_payment("--from"));
+    let wait = call.start_wait(key, options.wait);
+    let mut answer = call.wait_for(call.client.get_transfer(key)).await;
+    if let Some(record) = answer.as_ref().ok().and_then(|answer| answer.value) {
+        let result = TransferResult::new(record.status, record.height);
+        answer = (call.wait_for_decision(key, result, wait).await).map_or(answer, Ok);
     }
-    call.finish(answer, |_| result, output)
+    call.finish_lookup(key, answer, output)
 }
 
 async fn resolve_transfer(
@@ -151,8 +148,9 @@ async fn resolve_transfer(
     // The status says whether the decision holds, so a rejection that was asked for is a success.
     Ok(
         match (decision, call.finish(answer, |result| *result, output)?) {
-            (Decision::Reject, ExitStatus::Rejected) => ExitStatus::Success,
-            (Decision::Reject, ExitStatus::Success) => ExitStatus::Rejected,
+            (Decision::Accept, status) => status,
+            (_, ExitStatus::Rejected) => ExitStatus::Success,
+            (_, ExitStatus::Success) => ExitStatus::Rejected,
             (_, status) => status,
         },
     )

@@ -1,22 +1,27 @@
 //! `dimora transfer send`: pays one transfer, and says how to repeat it without paying twice.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::{ClientErrorKind, read_wall_clock};
+use dimora_gateway::details::CustomerDetails;
 use dimora_gateway::import::{WrittenId, generate_dated_id, normalize_reference};
 use dimora_gateway::redating::{AmendableTransfer, send_transfer_with_redating};
 use dimora_gateway::time::parse_time;
+use dimora_gateway::two_phase::{make_instant, read_payee_reason};
 use dimora_types::{
-    Amount, Currency, Money, Reference, Timestamp, Transfer, TransferStatus, UnknownReason,
+    Amount, Currency, Money, ReasonCode, Reference, Return, Timestamp, Transfer, TransferId,
+    TransferKey, TransferStatus, UnknownReason,
 };
 
-use super::CommonOptions;
 use super::advice::print_advice;
 use super::call::Call;
+use super::{CommonOptions, parse_existing_id};
 use crate::exit::CommandResult;
-use crate::options::{parse_duration, resolve_bank};
+use crate::files::read_text_file;
+use crate::options::{InstantOptions, parse_duration, resolve_bank};
 use crate::output::{Output, print_diagnostic};
 
 #[derive(Args)]
@@ -45,6 +50,24 @@ pub struct SendOptions {
     /// Do not settle after this time from now
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     expires_in: Option<Duration>,
+    /// Reserve the amount until the payee decides, or until --instant-timeout after --created-at or now
+    #[arg(long)]
+    instant: bool,
+    #[command(flatten)]
+    instant_options: InstantOptions,
+    /// Wait up to this long for the payee's decision
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    wait: Option<Duration>,
+    /// A JSON file of customer details, which only the payee can read
+    #[arg(long, value_name = "FILE")]
+    details: Option<PathBuf>,
+    /// Return all or a part of the payee's transfer with this id
+    #[arg(long, value_name = "ID", value_parser = parse_existing_id)]
+    #[arg(conflicts_with_all = ["two_phase", "instant"])]
+    return_of: Option<TransferId>,
+    /// The ISO 20022 reason of the return [default: MS03]
+    #[arg(long, value_name = "CODE", requires = "return_of")]
+    return_reason: Option<ReasonCode>,
     #[command(flatten)]
     common: CommonOptions,
 }
@@ -55,6 +78,7 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
     let id = written_id.id;
     let currency = options.currency;
     let amount = Amount::parse_positive(&options.amount, currency)?;
+    let details = options.details.as_deref().map(read_details).transpose()?;
     let mut call = Call::prepare(&options.common, id).await?;
     let payee = resolve_bank(&call.client, &options.to).await?.id;
     ensure!(
@@ -69,22 +93,47 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         true => format!("run the same command with --id {id}"),
         false => "run the same command again".to_owned(),
     };
-    let transfer = Transfer {
+    let mut transfer = Transfer {
+        return_of: options.return_of.map(|original_id| Return {
+            original_id,
+            reason: options.return_reason.unwrap_or(ReasonCode::UNSPECIFIED),
+        }),
         expires_at: (options.expires_in).map(|duration| now.saturating_add(duration)),
         reference: options.reference.unwrap_or(Reference::EMPTY),
         is_two_phase: options.two_phase,
         ..Transfer::new(id, payee, amount, currency, now)
     };
+    if options.instant {
+        let accepted_at = options.created_at.unwrap_or(now);
+        make_instant(
+            &mut transfer,
+            accepted_at.saturating_add(options.instant_options.instant_timeout),
+        );
+    }
+    let key = TransferKey {
+        payer: call.bank,
+        id,
+    };
+    let wait = call.start_wait(key, options.wait.filter(|_| transfer.is_two_phase));
+    let keyring = options.common.client.create_keyring(call.client.clone())?;
     let transfer = written_id.complete_transfer(transfer, options.created_at);
     let send = async {
         if is_generated {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
-        let item = AmendableTransfer::new(transfer, &options.to);
-        send_transfer_with_redating(&call.client, item).await
+        let mut item = AmendableTransfer::new(transfer, &options.to);
+        item.details = details.map(|json| json.as_bytes().into());
+        send_transfer_with_redating(&keyring, item).await
     };
     let answer = call.wait_for(send).await;
-    let precondition = match answer.as_ref().map(|answer| answer.value.status) {
+    if let Ok(answer) = &answer {
+        let result = answer.value[0];
+        if let Some(decided) = call.wait_for_decision(key, result, wait).await {
+            return call.finish_lookup(key, Ok(decided), output);
+        }
+        call.set_payee_reason(read_payee_reason(&call.client, key, result.status.reason()).await);
+    }
+    let precondition = match answer.as_ref().map(|answer| answer.value[0].status) {
         Ok(TransferStatus::Unknown(UnknownReason::CreatedInFuture)) => {
             Some("once its creation time has passed, ")
         }
@@ -98,8 +147,11 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
             ClientErrorKind::NotSent => None,
         },
     };
-    let reason = answer.as_ref().ok().and_then(|it| it.value.status.reason());
-    let result = call.finish(answer, |result| *result, output);
+    let reason = answer
+        .as_ref()
+        .ok()
+        .and_then(|it| it.value[0].status.reason());
+    let result = call.finish(answer, |results| results[0], output);
     reason.into_iter().for_each(print_advice);
     if let Some(precondition) = precondition {
         print_diagnostic(format_args!(
@@ -108,4 +160,13 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         ));
     }
     result
+}
+
+fn read_details(path: &Path) -> Result<String> {
+    let text = read_text_file(path, "details file")?;
+    let parse_details = || {
+        let details: CustomerDetails = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+        anyhow::Ok(details.to_checked_json()?)
+    };
+    parse_details().with_context(|| format!("invalid details in {}", path.display()))
 }

@@ -10,7 +10,7 @@ use dimora_client::{
 };
 use dimora_gateway::account::AccountList;
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::http::{Token, bind_listener, serve};
+use dimora_gateway::http::{ServerOptions, Token, bind_listener, serve};
 use dimora_gateway::import::{ImportOptions, PaymentFile, Submission};
 use dimora_gateway::time::format_time;
 use dimora_types::{
@@ -241,7 +241,10 @@ async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
     tokio::spawn(serve(
         listener,
         create_keyring(&fixture, client),
-        token,
+        ServerOptions {
+            token,
+            instant_timeout: Duration::from_secs(10),
+        },
         std::future::pending(),
     ));
 

@@ -20,9 +20,12 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn start(fixture: &Fixture, bank_number: u32) -> Self {
-        let key = format!("banks/bank-{bank_number}.key");
+        Self::start_with_options(fixture, &format!("--key banks/bank-{bank_number}.key"))
+    }
+
+    pub fn start_with_options(fixture: &Fixture, options: &str) -> Self {
         let arguments =
-            format!("gateway --json --listen 127.0.0.1:0 --cluster cluster.toml --key {key}");
+            format!("gateway --json --listen 127.0.0.1:0 --cluster cluster.toml {options}");
         let mut process = fixture
             .build_command(&arguments)
             .stdout(Stdio::piped())
@@ -87,7 +90,17 @@ impl Gateway {
         query: &str,
         headers: &[(&str, &str)],
     ) -> impl Iterator<Item = (String, String, Value)> + use<> {
-        let response = self.send_request("GET", &format!("/v1/credits{query}"), headers, "");
+        let events = self.watch_events(&format!("/v1/credits{query}"), headers);
+        events.map(|(name, id, data)| (name, id, serde_json::from_str(&data).unwrap()))
+    }
+
+    /// Like [`Self::watch_credits`], with the data as text.
+    pub fn watch_events(
+        &self,
+        path: &str,
+        headers: &[(&str, &str)],
+    ) -> impl Iterator<Item = (String, String, String)> + use<> {
+        let response = self.send_request("GET", path, headers, "");
         assert_eq!(response.status(), 200);
         let mut lines = BufReader::new(response.into_body().into_reader())
             .lines()
@@ -96,7 +109,7 @@ impl Gateway {
             let name = lines.find_map(|line| line.strip_prefix("event: ").map(str::to_owned))?;
             let fields: Vec<_> = lines.by_ref().take_while(|line| !line.is_empty()).collect();
             let get_field = |prefix| fields.iter().find_map(|line| line.strip_prefix(prefix));
-            let data = serde_json::from_str(get_field("data: ").unwrap()).unwrap();
+            let data = get_field("data: ").unwrap().to_owned();
             Some((name, get_field("id: ").unwrap_or_default().to_owned(), data))
         })
     }

@@ -4,13 +4,13 @@ use dimora_types::Timestamp;
 
 use super::envelope::is_test_service;
 use super::fields::Fields;
+use super::schema::InputKind;
 use crate::import::dates::{DateKind, TimeRange};
 use crate::import::error::{Problem, name_field};
 
 /// Words in `BizSvc`, as in `swift.cbprplus.adv.02`, for a message that must not settle at once.
-const REFUSED_SERVICE_WORDS: [&str; 9] = [
-    "adv", "advice", "inst", "instant", "sctinst", "test", "pilot", "uat", "training",
-];
+const REFUSED_SERVICE_WORDS: [&str; 6] = ["adv", "advice", "test", "pilot", "uat", "training"];
+const INSTANT_SERVICE_WORDS: [&str; 3] = ["inst", "instant", "sctinst"];
 /// Words that may follow the type in `MsgDefIdr`, as in `pacs.009.001.08COV`.
 const SETTLING_VARIANTS: [&str; 5] = ["core", "cov", "stp", "ch", "xsd"];
 
@@ -21,17 +21,24 @@ pub struct ApplicationHeader {
     pub dates: Option<TimeRange>,
     /// The message may have been sent before, under another `MsgId`.
     pub is_possible_duplicate: bool,
+    pub is_instant: bool,
 }
 
 impl ApplicationHeader {
-    pub fn new(fields: Fields, now: Timestamp) -> Result<Self, Problem> {
+    pub fn new(fields: Fields, input_kind: InputKind, now: Timestamp) -> Result<Self, Problem> {
         let refuse = |path, reason| {
             let code = fields.get_text(path).to_owned();
             name_field(path, Err(Problem::RefusedCode { code, reason }))
         };
         let service = fields.get_text("BizSvc").to_ascii_lowercase();
         let mut words = service.split(|it: char| !it.is_ascii_alphabetic());
-        if is_test_service(&service) || words.any(|word| REFUSED_SERVICE_WORDS.contains(&word)) {
+        let is_instant = words
+            .clone()
+            .any(|word| INSTANT_SERVICE_WORDS.contains(&word));
+        if is_test_service(&service)
+            || words.any(|word| REFUSED_SERVICE_WORDS.contains(&word))
+            || (is_instant && input_kind == InputKind::File)
+        {
             return refuse("BizSvc", "it is an advice, a test or an instant payment");
         }
         let is_duplicate = match fields.get_text("CpyDplct") {
@@ -45,12 +52,13 @@ impl ApplicationHeader {
         ]);
         Ok(Self {
             is_possible_duplicate: is_duplicate || is_set(fields.get_text("PssblDplct")),
+            is_instant,
             dates,
             fields,
         })
     }
 
-    /// `message_type` is `pacs.008` or `pacs.009`.
+    /// `message_type` is such as `pacs.008`.
     pub fn check_message_type(&self, message_type: &str) -> Result<(), Problem> {
         let declared = self.fields.get_text("MsgDefIdr");
         let is_same_type = declared

@@ -1,13 +1,18 @@
 //! Collects the elements of a transaction that reach the payee as its customer details.
 
 use dimora_types::MAX_DETAILS_BYTES;
-use unicode_normalization::UnicodeNormalization as _;
 
 use crate::details::{CustomerDetails, Element, Group};
 use crate::import::error::Problem;
 
-/// These say how the transaction settles, and may differ when it is sent again.
-const SETTLEMENT_NAMES: [&str; 11] = [
+/// These say how the transaction settles or which one it concerns, and may differ when it is sent again.
+const SETTLEMENT_NAMES: [&str; 17] = [
+    "OrgnlGrpInf",
+    "OrgnlUETR",
+    "OrgnlClrSysRef",
+    "RtrdIntrBkSttlmAmt",
+    "Assgnr",
+    "Assgne",
     "UETR",
     "ClrSysRef",
     "PmtTpInf",
@@ -50,7 +55,7 @@ impl DetailsCollector {
         let children = self.groups.pop().unwrap_or_default();
         let element = match (text.map(str::trim), currency) {
             (None, _) => Element::Group(children),
-            (Some(text), None) => Element::Text(normalize_text(text)),
+            (Some(text), None) => Element::from_text(text),
             (Some(amount), Some(currency)) => {
                 Element::Text(format!("{amount} {}", currency.trim()))
             }
@@ -76,12 +81,4 @@ impl DetailsCollector {
         }
         Ok(json)
     }
-}
-
-/// A file that was saved again may have other line ends, or another Unicode form.
-fn normalize_text(text: &str) -> String {
-    text.replace("\r\n", "\n")
-        .replace('\r', "\n")
-        .nfc()
-        .collect()
 }

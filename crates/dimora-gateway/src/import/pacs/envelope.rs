@@ -4,7 +4,7 @@
 use dimora_types::{Label, Timestamp};
 
 use super::application_header::is_set;
-use super::schema::{find_message_type, is_readable_type};
+use super::schema::{InputKind, find_message_type};
 use crate::import::agent_check::{AgentCheck, Party};
 use crate::import::csv::validate::stop_phrases::is_stop_phrase;
 use crate::import::dates::{DateKind, TimeRange};
@@ -80,6 +80,7 @@ struct PartyAliases {
 
 pub struct Envelope<'a> {
     options: &'a ImportOptions,
+    input_kind: InputKind,
     now: Timestamp,
     /// One for each open element.
     scopes: Vec<Scope>,
@@ -92,9 +93,10 @@ pub struct Envelope<'a> {
 }
 
 impl<'a> Envelope<'a> {
-    pub fn new(options: &'a ImportOptions, now: Timestamp) -> Self {
+    pub fn new(options: &'a ImportOptions, input_kind: InputKind, now: Timestamp) -> Self {
         Self {
             options,
+            input_kind,
             now,
             scopes: Vec::new(),
             senders: PartyAliases::default(),
@@ -136,7 +138,9 @@ impl<'a> Envelope<'a> {
                 return Err(Problem::RefusedElement("it concerns an earlier payment"));
             }
             (Scope::Plain, Some("")) if self.scopes.is_empty() => return Ok(()),
-            (Scope::Plain, Some(text)) if !is_known_value(name, text, self.now) => {
+            (Scope::Plain, Some(text))
+                if !is_known_value(name, text, self.input_kind, self.now) =>
+            {
                 return Err(Problem::UnknownEnvelopeValue(name.to_owned()));
             }
             (Scope::Sender, _) => &mut self.senders.unused,
@@ -226,14 +230,14 @@ fn has_word(name: &str, list: &str) -> bool {
 
 /// Returns true if the value identifies or routes a message, or says that it is to be paid now.
 /// It has passed `check_envelope_value`.
-fn is_known_value(name: &str, text: &str, now: Timestamp) -> bool {
+fn is_known_value(name: &str, text: &str, input_kind: InputKind, now: Timestamp) -> bool {
     let (words, value) = (split_words(name), text.to_lowercase());
     let ends_in = |list| words.last().is_some_and(|word| is_listed(list, word));
     let is_harmless_name = is_listed(HARMLESS_NAMES, name) || ends_in(HARMLESS_LAST_WORDS);
     let is_identifier = text.len() <= MAX_VALUE_BYTES
         && !text.contains(['<', '\n'])
         && !text.starts_with("{1:")
-        && find_message_type(text).is_none_or(is_readable_type);
+        && find_message_type(text).is_none_or(|it| input_kind.is_readable_type(it));
     match name {
         "TstCode" | "Service" => true,
         "SubFormat" => text == "Input",
@@ -317,7 +321,7 @@ mod tests {
     fn sender_bic_is_extracted_from_swift_addresses() {
         let has_alias = |path: &str, text, expected: &str| {
             let options = ImportOptions::default();
-            let mut envelope = Envelope::new(&options, Timestamp(0));
+            let mut envelope = Envelope::new(&options, InputKind::File, Timestamp(0));
             path.split('/').for_each(|name| envelope.push_scope(name));
             let name = path.rsplit('/').next().unwrap();
             envelope.close_element(name, Some(text)).unwrap();

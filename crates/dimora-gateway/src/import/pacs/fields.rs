@@ -6,7 +6,7 @@ use dimora_types::Timestamp;
 use jiff::civil::Date;
 
 use super::details::DetailsCollector;
-use super::schema::{Block, Rule, find_customer_party, get_rule};
+use super::schema::{Block, InputKind, Rule, find_customer_party, get_rule};
 use super::xml_events::{XmlEvent, XmlEventReader};
 use crate::import::date_text::parse_date;
 use crate::import::dates::{DateKind, TimeRange};
@@ -35,6 +35,11 @@ pub struct Fields {
     customer_values: Vec<(&'static str, String)>,
     /// It is empty for a header.
     pub details: DetailsCollector,
+    input_kind: InputKind,
+    /// True if the local instrument is `INST`.
+    pub is_instant: bool,
+    /// The first problem in a payment of a message, which does not refuse its other payments.
+    pub problem: Option<ImportError>,
 }
 
 impl Fields {
@@ -91,8 +96,15 @@ impl Fields {
         {
             self.customer_values.push((party, text.to_owned()));
         }
-        if matches!(block, Block::Pacs008Transaction | Block::Pacs009Transaction) {
+        if block.is_payment() || block == Block::ExceptionTransaction {
             self.details.add_element(path, text, currency.as_deref());
+        }
+        if self.input_kind == InputKind::Message
+            && path.starts_with("PmtTpInf/LclInstrm/")
+            && text.map(str::trim) == Some("INST")
+        {
+            self.is_instant = true;
+            return Ok(());
         }
         let rule = get_path_rule(block, path);
         let text = match (&rule, text.map(str::trim)) {
@@ -160,11 +172,15 @@ fn check_start_tag(
 pub fn read_fields(
     reader: &mut XmlEventReader<impl BufRead>,
     block: Block,
+    input_kind: InputKind,
 ) -> Result<Fields, ImportError> {
     let prefix_length = reader.get_path().len() + 1;
     let namespace = reader.get_namespace().to_owned();
     check_start_tag(reader, &namespace)?;
-    let mut fields = Fields::default();
+    let mut fields = Fields {
+        input_kind,
+        ..Fields::default()
+    };
     while let Some(event) = reader.read_event()? {
         let XmlEvent::End { text, currency } = event else {
             let path = &reader.get_path()[prefix_length..];
@@ -191,7 +207,12 @@ pub fn read_fields(
             break;
         };
         let result = fields.add_element(block, path, text.as_deref(), currency);
-        result.map_err(|problem| problem.at(reader.get_location()))?;
+        match result.map_err(|problem| problem.at(reader.get_location())) {
+            Err(error) if input_kind == InputKind::Message && block.is_payment() => {
+                fields.problem.get_or_insert(error);
+            }
+            result => result?,
+        }
     }
     Ok(fields)
 }

@@ -3,21 +3,21 @@
 
 use std::collections::HashSet;
 
-use dimora_types::{Amount, Currency, Reference, Timestamp, TransferId};
+use dimora_types::{Money, Reference, Timestamp, TransferId};
 use jiff::civil::Date;
 
 use super::application_header::ApplicationHeader;
+use super::control_totals::ControlTotals;
 use super::customers::join_customer_values;
-use super::fields::{Field, Fields};
+use super::fields::Fields;
 use super::parties::Blocks;
-use crate::import::agent_check::AgentCheck;
 use crate::import::dates::{DateKind, IdForm, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::{
     Instruction, OriginalIds, compute_repeat_digest, normalize_reference,
 };
-use crate::import::number::{convert_to_sum_units, format_sum, normalize_xml_number};
 use crate::import::text_id::check_identifier;
+use crate::import::transaction::{InvalidPayment, Payment, Transaction};
 use crate::import::unset_id::check_assigned;
 
 /// In order of preference.
@@ -34,10 +34,7 @@ pub struct Message<'a> {
     /// From the group header, or else from the application header.
     creation_day: Option<Date>,
     now: Timestamp,
-    transaction_count: u64,
-    /// See [`convert_to_sum_units`].
-    sum: u128,
-    currencies: Vec<Currency>,
+    totals: ControlTotals,
     /// The ids of the first transactions whose `InstrId` or `TxId` is only `NOTPROVIDED`.
     placeholder_ids: HashSet<TransferId>,
 }
@@ -65,30 +62,16 @@ impl<'a> Message<'a> {
             header,
             dates,
             now,
-            transaction_count: 0,
-            sum: 0,
-            currencies: Vec::new(),
+            totals: ControlTotals::default(),
             placeholder_ids: HashSet::new(),
         })
     }
 
-    pub fn add_transaction(
-        &mut self,
-        mut fields: Fields,
-        position: u64,
-    ) -> Result<(Instruction, Vec<AgentCheck>), Problem> {
-        let details = std::mem::take(&mut fields.details);
-        let fields = &fields;
-        let amount = fields.get_field("IntrBkSttlmAmt").ok_or(Problem::Missing);
-        let (amount, currency) = name_field("IntrBkSttlmAmt", amount.and_then(parse_amount))?;
-        self.transaction_count += 1;
-        self.sum += convert_to_sum_units(amount, currency);
-        if !self.currencies.contains(&currency) {
-            self.currencies.push(currency);
-        }
-
+    /// Returns a payment, or its problem with what identifies it.
+    pub fn add_transaction(&mut self, mut fields: Fields, position: u64) -> Transaction {
+        let amount = self.totals.add_amount(&fields, "IntrBkSttlmAmt");
         let uetr = fields.get_text("PmtId/UETR");
-        let mut original = OriginalIds {
+        let original = OriginalIds {
             message_name: self.name.clone(),
             message_id: self.header.get_text("MsgId").to_owned(),
             instruction_id: fields.get_text("PmtId/InstrId").to_owned(),
@@ -97,7 +80,35 @@ impl<'a> Message<'a> {
             has_uetr: !uetr.is_empty(),
             content: String::new(),
         };
-        let id = self.choose_id(uetr, &original)?;
+        let id = self.choose_id(uetr, &original);
+        let valid_id = id.as_ref().ok().copied();
+        let payment = match fields.problem.take() {
+            Some(error) => Err(error),
+            None => (amount.and_then(|money| Ok((money, id?))))
+                .and_then(|(money, id)| self.build_payment(fields, position, id, money, &original))
+                .map_err(|problem| problem.at(Location::Transaction(position))),
+        };
+        match payment {
+            Ok(payment) => Transaction::Payment(payment),
+            Err(error) => Transaction::Invalid(InvalidPayment {
+                id: valid_id,
+                original,
+                dates: self.dates,
+                error,
+            }),
+        }
+    }
+
+    fn build_payment(
+        &self,
+        mut fields: Fields,
+        position: u64,
+        id: TransferId,
+        Money { amount, currency }: Money,
+        original: &OriginalIds,
+    ) -> Result<Payment, Problem> {
+        let details = std::mem::take(&mut fields.details);
+        let (fields, mut original) = (&fields, original.clone());
         let (path, reference) = REFERENCE_PATHS
             .into_iter()
             .chain(original.has_end_to_end_id().then_some("PmtId/EndToEndId"))
@@ -128,7 +139,7 @@ impl<'a> Message<'a> {
         let instruction = Instruction {
             position,
             id,
-            id_form: IdForm::from_text(uetr),
+            id_form: IdForm::from_text(fields.get_text("PmtId/UETR")),
             payee,
             amount,
             currency,
@@ -142,7 +153,28 @@ impl<'a> Message<'a> {
             },
             original,
         };
-        Ok((instruction, checks))
+        let is_instant =
+            fields.is_instant || self.header.is_instant || self.application_header.is_instant;
+        Ok(Payment {
+            instruction,
+            checks,
+            accepted_at: (is_instant.then(|| self.read_acceptance_time(fields))).transpose()?,
+        })
+    }
+
+    fn read_acceptance_time(&self, transaction: &Fields) -> Result<Timestamp, Problem> {
+        let (fields, path) = match transaction.get_text("AccptncDtTm") {
+            "" => (&self.header, "CreDtTm"),
+            _ => (transaction, "AccptncDtTm"),
+        };
+        let range = fields.parse_date(path, DateKind::Creation, self.now)?;
+        let instant = range.filter(|range| range.start == range.end);
+        name_field(
+            path,
+            instant
+                .map(|it| it.start)
+                .ok_or(Problem::ImpreciseAcceptance),
+        )
     }
 
     fn choose_id(&mut self, uetr: &str, original: &OriginalIds) -> Result<TransferId, Problem> {
@@ -167,10 +199,10 @@ impl<'a> Message<'a> {
             name_field("MsgId", check_assigned(&original.message_id))?;
         }
         // The first keeps the id that it has as the only one of its kind.
-        let first_id = original.derive_id(self.transaction_count, false);
+        let first_id = original.derive_id(self.totals.transaction_count, false);
         Ok(
             match original.has_only_placeholders() && !self.placeholder_ids.insert(first_id) {
-                true => original.derive_id(self.transaction_count, true),
+                true => original.derive_id(self.totals.transaction_count, true),
                 false => first_id,
             },
         )
@@ -196,56 +228,6 @@ impl<'a> Message<'a> {
     }
 
     pub fn check_control_totals(&self) -> Result<(), ImportError> {
-        let sum = format_sum(self.sum);
-        let totals = [
-            ("NbOfTxs", &self.transaction_count.to_string()),
-            ("CtrlSum", &sum),
-            ("TtlIntrBkSttlmAmt", &sum),
-        ];
-        let result = totals.into_iter().try_for_each(|(path, actual)| {
-            let declared = self.header.get_field(path);
-            name_field(
-                path,
-                declared.map_or(Ok(()), |field| self.check_total(field, actual)),
-            )
-        });
-        result
-            .map_err(|problem| problem.at(Location::Message(self.header.get_text("MsgId").into())))
+        self.totals.check_header(&self.header)
     }
-
-    fn check_total(&self, declared: &Field, actual: &str) -> Result<(), Problem> {
-        let actual = parse_number(actual)?;
-        if parse_number(&declared.text)? != actual {
-            return Err(Problem::ControlTotal {
-                declared: declared.text.clone(),
-                actual,
-            });
-        }
-        if let Some(code) = &declared.currency
-            && let Some(other) = self
-                .currencies
-                .iter()
-                .find(|other| other.as_str() != code.trim())
-        {
-            let (declared, actual) = (format!("currency {code:?}"), other.to_string());
-            return Err(Problem::ControlTotal { declared, actual });
-        }
-        Ok(())
-    }
-}
-
-fn parse_number(text: &str) -> Result<String, Problem> {
-    normalize_xml_number(text).map_err(|cause| Problem::Number {
-        text: text.to_owned(),
-        cause,
-    })
-}
-
-fn parse_amount(field: &Field) -> Result<(Amount, Currency), Problem> {
-    let code = name_field("Ccy", field.currency.as_ref().ok_or(Problem::Missing))?;
-    let currency = code.trim().parse()?;
-    Ok((
-        Amount::parse_positive(&parse_number(&field.text)?, currency)?,
-        currency,
-    ))
 }

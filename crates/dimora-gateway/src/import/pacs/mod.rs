@@ -1,13 +1,15 @@
-//! Finds the pacs.008 and pacs.009 messages in an XML file and reads their transactions.
+//! Finds the ISO 20022 messages in XML and reads their transactions.
 //!
 //! Elements are matched by local name below the message's root, so any version, namespace prefix
 //! and envelope works. A file may hold several messages; one of another type fails the import. A
 //! business application header applies to every message up to the next header.
 
 mod application_header;
+mod control_totals;
 mod customers;
 mod details;
 mod envelope;
+mod exception;
 mod fields;
 mod message;
 mod parties;
@@ -20,14 +22,15 @@ use dimora_types::Timestamp;
 
 use self::application_header::ApplicationHeader;
 use self::envelope::Envelope;
-use self::fields::read_fields;
+use self::exception::ExceptionMessage;
+use self::fields::{Fields, read_fields};
 use self::message::Message;
-use self::schema::{Block, UNKNOWN_ELEMENT, find_message_type, is_readable_type};
+pub use self::schema::InputKind;
+use self::schema::{Block, UNKNOWN_ELEMENT, find_message_type};
 use self::xml_events::{XmlEvent, XmlEventReader};
-use super::agent_check::AgentCheck;
 use super::error::{ImportError, Location, Problem, name_field};
-use super::instruction::Instruction;
 use super::options::ImportOptions;
+use super::transaction::{ExceptionKind, Transaction};
 
 const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FIToFICstmrCdtTrf", "pacs.008", Block::Pacs008Transaction),
@@ -36,9 +39,12 @@ const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
 ];
 
+const MAX_ORIGINAL_GROUP_COUNT: usize = 64;
+
 struct PacsReader<'a, R, F> {
     events: XmlEventReader<R>,
     accept: F,
+    input_kind: InputKind,
     now: Timestamp,
     header: ApplicationHeader,
     /// Where `header` is, until a message follows it.
@@ -50,23 +56,27 @@ struct PacsReader<'a, R, F> {
 pub fn read_pacs(
     input: impl BufRead,
     options: &ImportOptions,
+    input_kind: InputKind,
     now: Timestamp,
-    accept: impl FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
+    accept: impl FnMut(Transaction) -> Result<(), ImportError>,
 ) -> Result<(), ImportError> {
     let mut reader = PacsReader {
         events: XmlEventReader::new(input),
         accept,
+        input_kind,
         now,
         header: ApplicationHeader::default(),
         unused_header: None,
-        envelope: Envelope::new(options, now),
+        envelope: Envelope::new(options, input_kind, now),
         transaction_count: 0,
     };
     while let Some(event) = reader.events.read_event()? {
         reader.handle_envelope_event(event)?;
     }
     if reader.transaction_count == 0 {
-        return Err(Problem::UnsupportedMessage("none".to_owned()).at(Location::File));
+        return Err(input_kind
+            .refuse_message("none".to_owned())
+            .at(Location::File));
     }
     (reader.envelope.check_party_use())
         .and_then(|()| reader.envelope.check_message_count())
@@ -77,7 +87,7 @@ pub fn read_pacs(
 impl<R, F> PacsReader<'_, R, F>
 where
     R: BufRead,
-    F: FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
+    F: FnMut(Transaction) -> Result<(), ImportError>,
 {
     fn handle_envelope_event(&mut self, event: XmlEvent) -> Result<(), ImportError> {
         let (parent, name) = self.events.get_path().rsplit_once('/').unwrap_or_default();
@@ -88,8 +98,13 @@ where
         let message_name = self.events.get_message_name();
         let namespace_type = find_message_type(self.events.get_namespace());
         let root = MESSAGE_ROOTS.iter().find(|it| it.0 == name);
+        let exception_kind =
+            ExceptionKind::from_root_name(name).filter(|_| self.input_kind == InputKind::Message);
+        let root_type =
+            (root.map(|root| root.1)).or(exception_kind.map(ExceptionKind::message_type));
         let is_other_type = |it: &str| {
-            !is_readable_type(it) || root.is_some_and(|root| it.starts_with("pacs") && it != root.1)
+            !self.input_kind.is_readable_type(it)
+                || root_type.is_some_and(|root_type| !it.starts_with("head") && it != root_type)
         };
         if namespace_type.is_some_and(is_other_type)
             || matches!(name, "GrpHdr" | "CdtTrfTxInf" | "SplmtryData")
@@ -97,7 +112,11 @@ where
         {
             let found = message_name.or(namespace_type);
             let found = found.unwrap_or(self.events.get_path()).to_owned();
-            return Err(locate(Problem::UnsupportedMessage(found)));
+            return Err(locate(self.input_kind.refuse_message(found)));
+        }
+        if let Some(kind) = exception_kind {
+            self.envelope.start_message(parent).map_err(locate)?;
+            return self.read_exception_message(kind);
         }
         (self
             .envelope
@@ -119,8 +138,8 @@ where
     fn read_application_header(&mut self) -> Result<(), ImportError> {
         self.check_header_use()?;
         let location = self.events.get_location();
-        let fields = read_fields(&mut self.events, Block::ApplicationHeader)?;
-        let header = ApplicationHeader::new(fields, self.now);
+        let fields = read_fields(&mut self.events, Block::ApplicationHeader, self.input_kind)?;
+        let header = ApplicationHeader::new(fields, self.input_kind, self.now);
         self.header = header.map_err(|problem| problem.at(location.clone()))?;
         self.unused_header = Some(location);
         Ok(())
@@ -147,18 +166,19 @@ where
                         (events.get_message_name()).filter(|it| it.starts_with(message_type));
                     let name = name.unwrap_or(message_type).to_owned();
                     let location = events.get_location();
-                    let fields = read_fields(events, Block::GroupHeader)?;
+                    let fields = read_fields(events, Block::GroupHeader, self.input_kind)?;
                     let result = Message::new(name, &self.header, fields, self.now);
                     message = Some(result.map_err(|problem| problem.at(location))?);
                 }
                 ("/CdtTrfTxInf", Some(message)) => {
                     self.transaction_count += 1;
-                    let position = self.transaction_count;
-                    let result = message.add_transaction(read_fields(events, block)?, position);
-                    let (instruction, mut checks) =
-                        result.map_err(|problem| problem.at(Location::Transaction(position)))?;
-                    checks.extend(self.envelope.list_checks(&instruction.payee));
-                    (self.accept)(instruction, checks)?;
+                    let fields = read_fields(events, block, self.input_kind)?;
+                    let mut transaction = message.add_transaction(fields, self.transaction_count);
+                    if let Transaction::Payment(payment) = &mut transaction {
+                        (payment.checks)
+                            .extend(self.envelope.list_checks(&payment.instruction.payee));
+                    }
+                    (self.accept)(transaction)?;
                 }
                 ("/GrpHdr" | "/CdtTrfTxInf", _) => {
                     return Err(Problem::UnexpectedElement.at(events.get_location()));
@@ -169,5 +189,71 @@ where
         name_field("GrpHdr", message.ok_or(Problem::Missing))
             .map_err(|problem| problem.at(events.get_location()))?
             .check_control_totals()
+    }
+
+    /// Like [`Self::read_message`], for a message about earlier payments.
+    fn read_exception_message(&mut self, kind: ExceptionKind) -> Result<(), ImportError> {
+        let events = &mut self.events;
+        let root_length = events.get_path().len();
+        self.unused_header = None;
+        let type_check = self.header.check_message_type(kind.message_type());
+        type_check.map_err(|problem| problem.at(events.get_location()))?;
+        let mut message = ExceptionMessage {
+            kind,
+            name: (events.get_message_name().unwrap_or(kind.message_type())).to_owned(),
+            application_header: &self.header,
+            header: Fields::default(),
+            status: Fields::default(),
+            groups: Vec::new(),
+            totals: Default::default(),
+            now: self.now,
+        };
+        let first_count = self.transaction_count;
+        let mut add_transaction = |message: &mut ExceptionMessage<'_>, fields| {
+            self.transaction_count += 1;
+            let position = self.transaction_count;
+            let result = match message.get_message_id() {
+                "" => name_field("MsgId", Err(Problem::Missing)),
+                _ => message.add_transaction(fields, position),
+            };
+            let exception = result.map_err(|problem| problem.at(Location::Exception(position)))?;
+            (self.accept)(Transaction::Exception(exception)).map(|()| position)
+        };
+        let mut last_position = first_count;
+        while let Some(event) = events.read_event()? {
+            let path = &events.get_path()[root_length..];
+            let name = path
+                .trim_start_matches("/Undrlyg")
+                .trim_start_matches("/CxlDtls");
+            let read_block = |events: &mut _, block| read_fields(events, block, InputKind::Message);
+            match (event, name) {
+                (XmlEvent::End { .. }, _) if path.is_empty() => break,
+                (XmlEvent::End { .. }, _) => {}
+                // Each `Undrlyg` or `CxlDtls` has its own original message.
+                (_, "") => message.groups.clear(),
+                (_, "/GrpHdr" | "/Assgnmt") if message.get_message_id().is_empty() => {
+                    message.header = read_block(events, Block::ExceptionHeader)?;
+                }
+                (_, "/Sts") => message.status = read_block(events, Block::ExceptionHeader)?,
+                (_, "/Case" | "/RslvdCase" | "/CtrlData") => {
+                    read_block(events, Block::ExceptionHeader)?;
+                }
+                (_, "/OrgnlGrpInf" | "/OrgnlGrpInfAndSts" | "/OrgnlGrpInfAndCxl")
+                    if message.groups.len() < MAX_ORIGINAL_GROUP_COUNT =>
+                {
+                    (message.groups).push(read_block(events, Block::ExceptionHeader)?);
+                }
+                (_, "/TxInf" | "/TxInfAndSts") => {
+                    let fields = read_block(events, Block::ExceptionTransaction)?;
+                    last_position = add_transaction(&mut message, fields)?;
+                }
+                _ => return Err(Problem::RefusedElement(UNKNOWN_ELEMENT).at(events.get_location())),
+            }
+        }
+        // A delivered message has one payment, so its `MsgId` alone can stand for that.
+        if last_position == first_count {
+            add_transaction(&mut message, Fields::default())?;
+        }
+        message.totals.check_header(&message.header)
     }
 }

@@ -50,8 +50,8 @@ impl<'a> Blocks<'a> {
     fn get_agent(&self, name: &'static str) -> Option<Agent<'a>> {
         let (fields, path) = match name.split_once('/') {
             Some(("AppHdr", path)) => (self.application_header, path),
-            Some((_, path)) => (self.group_header, path),
-            None => (self.transaction, name),
+            Some(("GrpHdr", path)) => (self.group_header, path),
+            _ => (self.transaction, name),
         };
         fields.get_field(path).map(|_| Agent { name, path, fields })
     }
@@ -89,6 +89,39 @@ impl<'a> Blocks<'a> {
         }
         self.add_payer_checks(&mut checks)?;
         Ok((payee, checks))
+    }
+
+    /// Returns the bank to which a message about earlier payments is addressed, and the checks that
+    /// this bank sends it. `fallback` is the agent of the original that stands in for an address.
+    pub fn find_receiver(
+        &self,
+        fallback: &'static str,
+    ) -> Result<(Option<Label>, Vec<AgentCheck>), Problem> {
+        let mut checks = Vec::new();
+        for name in [
+            "InstgAgt",
+            "GrpHdr/InstgAgt",
+            "Assgnr/Agt",
+            "GrpHdr/Assgnr/Agt",
+        ] {
+            if let Some(sender) = self.get_agent(name) {
+                sender.add_required_checks(&Party::Payer, &mut checks)?;
+            }
+        }
+        if let Some(sender) = self.get_agent("AppHdr/Fr/FIId") {
+            sender.add_optional_checks(&Party::Payer, &mut checks);
+        }
+        let names = [
+            "InstdAgt",
+            "GrpHdr/InstdAgt",
+            "Assgne/Agt",
+            "GrpHdr/Assgne/Agt",
+        ];
+        let agent = (self.find_first_agent(&names))
+            .or_else(|| self.find_first_agent(&[fallback, "AppHdr/To/FIId"]));
+        let receiver =
+            agent.map(|agent| name_field(agent.name, agent.list_aliases()?[0].1.parse()));
+        Ok((receiver.transpose()?, checks))
     }
 
     /// The sender is the last agent in the chain that the message names, and it must be the payer.

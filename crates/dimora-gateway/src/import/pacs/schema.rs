@@ -3,6 +3,8 @@
 //! An element that is not listed is refused, unless it is inside a harmless one. `docs/files.md`
 //! has the same table.
 
+use crate::import::error::Problem;
+use crate::import::transaction::ExceptionKind;
 use crate::import::words::is_listed;
 
 /// The business areas of ISO 20022 that occur between banks and their payment systems.
@@ -25,6 +27,25 @@ pub enum Block {
     GroupHeader,
     Pacs008Transaction,
     Pacs009Transaction,
+    /// Any other block of a message about earlier payments.
+    ExceptionHeader,
+    ExceptionTransaction,
+}
+
+impl Block {
+    pub fn is_payment(self) -> bool {
+        matches!(self, Self::Pacs008Transaction | Self::Pacs009Transaction)
+    }
+}
+
+/// The interface that has received the XML.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum InputKind {
+    /// It has only payments that settle at once, and any problem refuses all of it.
+    #[default]
+    File,
+    /// It may also have instant payments and messages about earlier payments.
+    Message,
 }
 
 pub enum Rule {
@@ -80,8 +101,20 @@ pub fn find_customer_party(path: &str) -> Option<&'static str> {
     }
 }
 
-pub fn is_readable_type(message_type: &str) -> bool {
-    matches!(message_type, "pacs.008" | "pacs.009") || message_type.starts_with("head.")
+impl InputKind {
+    pub fn refuse_message(self, found: String) -> Problem {
+        match self {
+            Self::File => Problem::UnsupportedMessage(found),
+            Self::Message => Problem::UnsupportedMessageType(found),
+        }
+    }
+
+    pub fn is_readable_type(self, message_type: &str) -> bool {
+        let is_exception = (ExceptionKind::ALL.iter()).any(|it| it.message_type() == message_type);
+        matches!(message_type, "pacs.008" | "pacs.009")
+            || message_type.starts_with("head.")
+            || (self == Self::Message && is_exception)
+    }
 }
 
 /// `path` has the names of the elements below `block`.
@@ -89,6 +122,9 @@ pub fn get_rule(block: Block, path: &[&str]) -> Rule {
     let rule = match block {
         Block::ApplicationHeader => get_application_header_rule(path),
         Block::GroupHeader => get_group_rule(path).or_else(|| get_shared_rule(path)),
+        Block::ExceptionHeader | Block::ExceptionTransaction => get_exception_rule(path)
+            .or_else(|| get_group_rule(path))
+            .or_else(|| get_shared_rule(path)),
         _ => get_transaction_rule(block, path).or_else(|| get_shared_rule(path)),
     };
     rule.unwrap_or(Rule::Refused(UNKNOWN_ELEMENT))
@@ -143,6 +179,7 @@ fn get_transaction_rule(block: Block, path: &[&str]) -> Option<Rule> {
     Some(match path {
         ["PmtId" | "RmtInf" | "InstrForCdtrAgt"] => Rule::Container,
         ["PmtId", "InstrId" | "EndToEndId" | "TxId" | "UETR"] | ["IntrBkSttlmAmt"] => Rule::Value,
+        ["AccptncDtTm"] => Rule::Value,
         ["RmtInf", "Ustrd"] | ["RmtInf", "Strd", "CdtrRefInf", "Ref"] => Rule::JoinedValue,
         ["PmtId", "ClrSysRef"] | ["RmtInf", "Strd", ..] => Rule::Harmless,
         [
@@ -160,13 +197,46 @@ fn get_transaction_rule(block: Block, path: &[&str]) -> Option<Rule> {
         ["InstrForNxtAgt", ..] => Rule::Refused("no agent would read the instruction"),
         ["SttlmTmIndctn", ..] => Rule::Refused("it says that the amount has already settled"),
         [
-            "SttlmPrty" | "AccptncDtTm" | "PoolgAdjstmntDt" | "InstdAmt" | "XchgRate" | "AgrdRate"
+            "SttlmPrty" | "PoolgAdjstmntDt" | "InstdAmt" | "XchgRate" | "AgrdRate"
             | "ChrgBr" | "ChrgsInf" | "MndtRltdInf" | "PmtSgntr" | "PrvsInstgAgt2" | "PrvsInstgAgt3"
             | "PrvsInstgAgtAcct" | "PrvsInstgAgt1Acct" | "PrvsInstgAgt2Acct" | "PrvsInstgAgt3Acct"
             | "IntrmyAgt1Acct" | "IntrmyAgt2Acct" | "IntrmyAgt3Acct" | "UltmtDbtr" | "InitgPty"
             | "Dbtr" | "DbtrAcct" | "DbtrAgtAcct" | "CdtrAgtAcct" | "Cdtr" | "CdtrAcct"
             | "UltmtCdtr" | "Purp" | "RgltryRptg" | "Tax" | "TaxRmt" | "RltdRmtInf"
             | "UndrlygCstmrCdtTrf" | "UndrlygFICdtTrf" | "UndrlygAllcn",
+            ..,
+        ] => Rule::Harmless,
+        _ => return None,
+    })
+}
+
+/// The elements of pacs.002, pacs.004, pacs.028, camt.029 and camt.056, in any of their blocks.
+#[rustfmt::skip]
+fn get_exception_rule(path: &[&str]) -> Option<Rule> {
+    Some(match path {
+        [
+            "Id" | "RtrId" | "StsId" | "StsReqId" | "CxlId" | "CxlStsId" | "OrgnlMsgId" | "OrgnlMsgNmId"
+            | "OrgnlInstrId" | "OrgnlEndToEndId" | "OrgnlTxId" | "OrgnlUETR" | "OrgnlClrSysRef"
+            | "ClrSysRef" | "RtrdIntrBkSttlmAmt" | "TtlRtrdIntrBkSttlmAmt" | "GrpSts" | "TxSts"
+            | "TxCxlSts" | "Conf" | "OrgnlIntrBkSttlmAmt",
+        ]
+        | ["OrgnlGrpInf", "OrgnlMsgId" | "OrgnlMsgNmId"] => Rule::Value,
+        ["RtrRsnInf" | "StsRsnInf" | "CxlRsnInf" | "CxlStsRsnInf", "Rsn", "Cd" | "Prtry"] => {
+            Rule::JoinedValue
+        }
+        ["Assgnr" | "Assgne", "Agt", rest @ ..] | ["OrgnlTxRef", "DbtrAgt" | "CdtrAgt", rest @ ..] => {
+            return get_agent_rule(rest);
+        }
+        ["GrpRtr" | "GrpCxl"] => Rule::Code(&["false", "0"], "each transaction must be listed"),
+        ["SttlmTmIndctn", ..] => Rule::Refused("it says that the amount has already settled"),
+        [
+            "Assgnr" | "Assgne" | "OrgnlGrpInf" | "OrgnlTxRef" | "RtrRsnInf" | "StsRsnInf" | "CxlRsnInf"
+            | "CxlStsRsnInf" | "Authstn" | "OrgnlCreDtTm" | "OrgnlNbOfTxs" | "OrgnlCtrlSum"
+            | "NbOfTxsPerSts" | "NbOfTxsPerCxlSts" | "GrpCxlId" | "OrgnlGrpCxlId" | "GrpCxlSts"
+            | "OrgnlIntrBkSttlmDt" | "SttlmPrty" | "RtrdInstdAmt" | "XchgRate"
+            | "CompstnAmt" | "ChrgBr" | "ChrgsInf" | "RtrChain" | "AccptncDtTm" | "FctvIntrBkSttlmDt"
+            | "AcctSvcrRef" | "Case" | "RslvdCase" | "RsltnRltdInf" | "Cretr" | "ReopCaseIndctn"
+            | "PmtTpInf" | "OrgnlBizQry",
             ..,
         ] => Rule::Harmless,
         _ => return None,

@@ -1,0 +1,408 @@
+//! The ISO 20022 message that tells a bank of one of its entries.
+//!
+//! Invariant: a message is a function of its entry, so a replay of the feed repeats it exactly. Another
+//! bank wrote the details, and the message is valid whatever they are.
+
+use dimora_client::TransferOutcome;
+use dimora_types::{AccountEntry, Bank, Direction, EntryKind, Return, TransferKey, hash_value};
+
+use super::details_writer::DetailsWriter;
+use super::statement::{add_account, add_entry};
+use super::transaction_details::derive_clearing_reference;
+use super::transaction_status::{
+    MAX_INFORMATION_CHARACTERS, STATUS_REPORT_NAME, STATUS_REPORT_ROOT, TransactionStatus,
+    add_transaction_status,
+};
+use super::xml::{Layout, XmlBuilder, format_compact_digest, format_compact_id};
+use crate::details::{CustomerDetails, Element};
+use crate::import::OriginalIds;
+use crate::message_id::format_message_id;
+use crate::report::TransferReport;
+use crate::resolved_entry::ResolvedEntry;
+use crate::time::format_time;
+
+const DATE_LENGTH: usize = "2027-01-31".len();
+const PREVIOUS_AGENTS: &str = "PrvsInstgAgt1 PrvsInstgAgt1Acct PrvsInstgAgt2 PrvsInstgAgt2Acct \
+    PrvsInstgAgt3 PrvsInstgAgt3Acct";
+const INTERMEDIARY_AGENTS: &str =
+    "IntrmyAgt1 IntrmyAgt1Acct IntrmyAgt2 IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct";
+const ORIGINAL_IDS: &str = "OrgnlInstrId OrgnlEndToEndId OrgnlTxId";
+
+pub struct IncomingMessage {
+    /// Such as `pacs.008`.
+    pub message_type: &'static str,
+    pub document: String,
+}
+
+/// Returns true if the bank has not caused `entry` by a request whose answer reports it.
+pub fn has_incoming_message(entry: &AccountEntry) -> bool {
+    entry.direction == Direction::Credit
+        || entry.kind == EntryKind::Withdrawal
+        || TransferOutcome::from_entry(entry).is_some()
+}
+
+pub fn build_incoming_message(resolved: &ResolvedEntry, owner: &Bank) -> IncomingMessage {
+    let entry = &resolved.entry;
+    let details = resolved.details.as_ref().and_then(|it| it.as_ref().ok());
+    let valid_elements = details.map(CustomerDetails::select_valid_elements);
+    let valid_root = Element::Group(valid_elements.unwrap_or_default());
+    let Some(counterparty) = &resolved.counterparty else {
+        return build_notification(resolved, owner);
+    };
+    let source = Source {
+        resolved,
+        entry,
+        owner,
+        counterparty,
+        details,
+        valid_root: &valid_root,
+    };
+    let is_credit = entry.direction == Direction::Credit;
+    match (TransferOutcome::from_entry(entry), entry.extras.return_of) {
+        (Some(_), _) if is_credit && entry.kind.is_booked() => build_notification(resolved, owner),
+        (Some(outcome), _) => source.build_status_report(&outcome),
+        (None, Some(return_of)) if entry.kind.is_booked() => source.build_return(return_of),
+        (None, Some(return_of)) if details.is_some() => source.build_notice(return_of),
+        (None, None) if entry.kind != EntryKind::Release => source.build_payment(),
+        // A notice whose details cannot be read, or a release from before rule version 4.
+        (None, _) => build_notification(resolved, owner),
+    }
+}
+
+/// Returns a camt.054.
+pub fn build_notification(resolved: &ResolvedEntry, owner: &Bank) -> IncomingMessage {
+    let entry = &resolved.entry;
+    let message_id = derive_entry_message_id("camt.054", entry, owner);
+    let mut xml = start_document("camt.054.001.08", "BkToCstmrDbtCdtNtfctn");
+    xml.add_group_header(&message_id, entry.time);
+    xml.add_element("Ntfctn", |xml| {
+        xml.add_text("Id", &message_id);
+        add_account(xml, owner, entry.currency);
+        xml.add_element("Ntry", |xml| add_entry(xml, resolved));
+    });
+    IncomingMessage {
+        message_type: "camt.054",
+        document: xml.into_document(),
+    }
+}
+
+fn start_document(message_name: &str, root: &'static str) -> XmlBuilder {
+    XmlBuilder::start_document(message_name, root, Layout::SingleLine)
+}
+
+fn derive_entry_message_id(message_type: &str, entry: &AccountEntry, owner: &Bank) -> String {
+    let input = (
+        message_type,
+        owner.id,
+        entry.currency,
+        entry.sequence,
+        entry.time,
+    );
+    format_compact_digest(hash_value("dimora/entry-message-id/1", &input))
+}
+
+fn get_child_text<'a>(parent: Option<&'a Element>, name: &str) -> Option<&'a str> {
+    match parent?.get_child(name)? {
+        Element::Text(text) => Some(text),
+        _ => None,
+    }
+}
+
+/// An entry of a transfer between `owner` and `counterparty`.
+struct Source<'a> {
+    resolved: &'a ResolvedEntry,
+    entry: &'a AccountEntry,
+    owner: &'a Bank,
+    counterparty: &'a Bank,
+    details: Option<&'a CustomerDetails>,
+    valid_root: &'a Element,
+}
+
+impl<'a> Source<'a> {
+    /// Returns the `MsgId` under which the owner gets the counterparty's transfer.
+    fn format_message_id(&self) -> String {
+        format_message_id(TransferKey {
+            payer: self.counterparty.id,
+            id: self.entry.id,
+        })
+    }
+
+    /// A transfer without details, and a cover payment, is one between banks.
+    fn is_customer_payment(&self) -> bool {
+        let has_child = |name| self.valid_root.get_child(name);
+        let is_agent =
+            |name| has_child(name).is_some_and(|it| it.get_child("FinInstnId").is_some());
+        self.resolved.details.is_some()
+            && has_child("UndrlygCstmrCdtTrf").is_none()
+            && !is_agent("Dbtr")
+            && !is_agent("Cdtr")
+    }
+
+    fn get_payment_name(&self) -> &'static str {
+        match self.is_customer_payment() {
+            true => "pacs.008.001.08",
+            false => "pacs.009.001.08",
+        }
+    }
+
+    fn get_details_error(&self) -> &'static str {
+        match &self.resolved.details {
+            Some(Err(error)) => error.as_str(),
+            _ => "",
+        }
+    }
+
+    /// Starts a pacs message, and opens its one transaction.
+    fn start_transfer(
+        &self,
+        name: &str,
+        root: &'static str,
+        item: &'static str,
+    ) -> DetailsWriter<'a> {
+        let mut xml = start_document(name, root);
+        xml.add_element("GrpHdr", |xml| {
+            xml.add_text("MsgId", &self.format_message_id());
+            xml.add_text("CreDtTm", &format_time(self.entry.time));
+            xml.add_text("NbOfTxs", "1");
+            xml.add_element("SttlmInf", |xml| {
+                xml.add_text("SttlmMtd", "CLRG");
+                xml.add_text("ClrSys/Prtry", "DIMORA");
+            });
+        });
+        xml.open_element(item);
+        DetailsWriter::new(xml, self.valid_root)
+    }
+
+    /// Adds the amount under `name`, and when it has settled or will expire.
+    fn add_settlement(&self, xml: &mut XmlBuilder, name: &'static str) {
+        let (entry, time) = (self.entry, format_time(self.entry.time));
+        xml.add_amount(
+            name,
+            &entry.amount.format(entry.currency),
+            entry.currency.as_str(),
+        );
+        xml.add_text("IntrBkSttlmDt", &time[..DATE_LENGTH]);
+        if entry.kind.is_booked() {
+            xml.add_text("SttlmTmIndctn/CdtDtTm", &time);
+        } else if let Some(deadline) = entry.extras.expires_at {
+            xml.add_text(
+                "SttlmTmReq/RjctTm",
+                &format_time(deadline)[DATE_LENGTH + 1..],
+            );
+        }
+    }
+
+    fn add_agents(&self, xml: &mut XmlBuilder) {
+        xml.add_agent("InstgAgt", self.counterparty);
+        xml.add_agent("InstdAgt", self.owner);
+    }
+
+    fn finish_message(
+        &self,
+        message_type: &'static str,
+        writer: DetailsWriter<'_>,
+    ) -> IncomingMessage {
+        IncomingMessage {
+            message_type,
+            document: writer.into_document(self.details),
+        }
+    }
+
+    /// Returns a pacs.008 or a pacs.009.
+    fn build_payment(&self) -> IncomingMessage {
+        let (entry, is_customer_payment) = (self.entry, self.is_customer_payment());
+        let (message_type, root) = match is_customer_payment {
+            true => ("pacs.008", "FIToFICstmrCdtTrf"),
+            false => ("pacs.009", "FICdtTrf"),
+        };
+        let mut writer = self.start_transfer(self.get_payment_name(), root, "CdtTrfTxInf");
+        let payment_ids = writer.take_child("PmtId");
+        let get_id = |name| get_child_text(payment_ids, name);
+        writer.xml.add_element("PmtId", |xml| {
+            xml.add_text("InstrId", get_id("InstrId").unwrap_or_default());
+            xml.add_text("EndToEndId", get_id("EndToEndId").unwrap_or("NOTPROVIDED"));
+            xml.add_text("TxId", get_id("TxId").unwrap_or_default());
+            xml.add_uetr("UETR", entry.id);
+            xml.add_text("ClrSysRef", &derive_clearing_reference(entry));
+        });
+        if entry.kind == EntryKind::Reservation {
+            writer.xml.add_text("PmtTpInf/LclInstrm/Cd", "INST");
+        }
+        self.add_settlement(&mut writer.xml, "IntrBkSttlmAmt");
+        if is_customer_payment {
+            writer.write_children("InstdAmt XchgRate");
+            if !writer.write_children("ChrgBr") {
+                writer.xml.add_text("ChrgBr", "SLEV");
+            }
+            writer.write_children("ChrgsInf");
+        }
+        writer.write_children(PREVIOUS_AGENTS);
+        self.add_agents(&mut writer.xml);
+        writer.write_children(INTERMEDIARY_AGENTS);
+        if is_customer_payment {
+            self.write_customers(&mut writer);
+        } else {
+            writer.write_agent("Dbtr", self.counterparty);
+            writer.write_children("DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct");
+            writer.write_agent("Cdtr", self.owner);
+            writer.write_children("CdtrAcct Purp");
+        }
+        // pacs.009 has no structured remittance information.
+        let is_structured =
+            (writer.find_child("RmtInf")).is_some_and(|it| it.get_child("Strd").is_some());
+        let has_remittance =
+            (is_customer_payment || !is_structured) && writer.write_children("RmtInf");
+        if !has_remittance && get_id("EndToEndId") != Some(entry.reference.as_str()) {
+            writer
+                .xml
+                .add_text("RmtInf/Ustrd", entry.reference.as_str());
+        }
+        writer.write_children("UndrlygCstmrCdtTrf");
+        writer.xml.close_element();
+        self.finish_message(message_type, writer)
+    }
+
+    fn write_customers(&self, writer: &mut DetailsWriter<'_>) {
+        let write_party = |writer: &mut DetailsWriter<'_>, name| {
+            if !writer.write_children(name) {
+                writer.xml.add_element(name, |_| {});
+            }
+        };
+        writer.write_children("UltmtDbtr InitgPty");
+        write_party(writer, "Dbtr");
+        writer.write_children("DbtrAcct");
+        writer.write_agent("DbtrAgt", self.counterparty);
+        writer.write_children("DbtrAgtAcct");
+        writer.write_agent("CdtrAgt", self.owner);
+        writer.write_children("CdtrAgtAcct");
+        write_party(writer, "Cdtr");
+        writer.write_children("CdtrAcct UltmtCdtr InstrForCdtrAgt");
+        (writer.xml).add_text("InstrForNxtAgt/InstrInf", self.get_details_error());
+        writer.write_children("Purp RgltryRptg Tax RltdRmtInf");
+    }
+
+    /// Returns a pacs.004.
+    fn build_return(&self, return_of: Return) -> IncomingMessage {
+        let mut writer = self.start_transfer("pacs.004.001.09", "PmtRtr", "TxInf");
+        writer.write_children("RtrId");
+        writer.write_children(ORIGINAL_IDS);
+        writer.xml.add_uetr("OrgnlUETR", return_of.original_id);
+        (writer.xml).add_text("OrgnlClrSysRef", &format_compact_id(return_of.original_id));
+        writer.write_children("OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
+        self.add_settlement(&mut writer.xml, "RtrdIntrBkSttlmAmt");
+        writer.write_children("RtrdInstdAmt XchgRate CompstnAmt ChrgBr ChrgsInf");
+        (writer.xml).add_text("ClrSysRef", &derive_clearing_reference(self.entry));
+        self.add_agents(&mut writer.xml);
+        writer.write_children("RtrChain");
+        self.write_reason(&mut writer, "RtrRsnInf", return_of);
+        writer.write_children("OrgnlTxRef");
+        writer.xml.close_element();
+        self.finish_message("pacs.004", writer)
+    }
+
+    fn write_reason(&self, writer: &mut DetailsWriter<'_>, name: &'static str, return_of: Return) {
+        if writer.write_children(name) {
+            return;
+        }
+        writer.xml.add_element(name, |xml| {
+            xml.add_text("Rsn/Cd", return_of.reason.as_str());
+            xml.add_text("AddtlInf", self.get_details_error());
+            let reference: Vec<_> = self.entry.reference.as_str().chars().collect();
+            for line in reference.chunks(MAX_INFORMATION_CHARACTERS) {
+                xml.add_text("AddtlInf", &String::from_iter(line));
+            }
+        });
+    }
+
+    /// Returns a camt.056, or a camt.029 if the details have a cancellation status.
+    fn build_notice(&self, return_of: Return) -> IncomingMessage {
+        let original_id = return_of.original_id;
+        let status = get_child_text(Some(self.valid_root), "TxCxlSts");
+        let (message_type, mut xml) = match status {
+            Some(_) => (
+                "camt.029",
+                start_document("camt.029.001.10", "RsltnOfInvstgtn"),
+            ),
+            None => (
+                "camt.056",
+                start_document("camt.056.001.09", "FIToFIPmtCxlReq"),
+            ),
+        };
+        xml.add_element("Assgnmt", |xml| {
+            xml.add_text("Id", &self.format_message_id());
+            xml.add_agent("Assgnr/Agt", self.counterparty);
+            xml.add_agent("Assgne/Agt", self.owner);
+            xml.add_text("CreDtTm", &format_time(self.entry.time));
+        });
+        let mut writer = DetailsWriter::new(xml, self.valid_root);
+        if let Some(status) = status {
+            let confirmation = if status == "ACCR" { "CNCL" } else { status };
+            writer.xml.add_text("Sts/Conf", confirmation);
+            writer.xml.open_element("CxlDtls");
+            writer.xml.open_element("TxInfAndSts");
+            writer.write_children("CxlStsId RslvdCase");
+            writer.write_children(ORIGINAL_IDS);
+            (writer.xml).add_text("OrgnlClrSysRef", &format_compact_id(original_id));
+            writer.xml.add_uetr("OrgnlUETR", original_id);
+            writer.write_children("TxCxlSts CxlStsRsnInf OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
+        } else {
+            writer.xml.open_element("Undrlyg");
+            writer.xml.open_element("TxInf");
+            writer.write_children("CxlId Case");
+            let key = TransferKey {
+                payer: self.counterparty.id,
+                id: original_id,
+            };
+            writer.take_child("OrgnlMsgNmId");
+            let original_name = get_child_text(Some(self.valid_root), "OrgnlMsgNmId");
+            writer.xml.add_element("OrgnlGrpInf", |xml| {
+                xml.add_text("OrgnlMsgId", &format_message_id(key));
+                xml.add_text("OrgnlMsgNmId", original_name.unwrap_or("NOTPROVIDED"));
+            });
+            writer.write_children(ORIGINAL_IDS);
+            writer.xml.add_uetr("OrgnlUETR", original_id);
+            writer.write_children("OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
+            self.write_reason(&mut writer, "CxlRsnInf", return_of);
+        }
+        writer.write_children("OrgnlTxRef");
+        writer.xml.close_element();
+        writer.xml.close_element();
+        self.finish_message(message_type, writer)
+    }
+
+    /// Returns the pacs.002 with the outcome of a two-phase transfer.
+    fn build_status_report(&self, outcome: &TransferOutcome) -> IncomingMessage {
+        let payment_ids = self.valid_root.get_child("PmtId");
+        let get_id = |name| {
+            get_child_text(payment_ids, name)
+                .unwrap_or_default()
+                .to_owned()
+        };
+        let original = OriginalIds {
+            message_name: self.get_payment_name().to_owned(),
+            // The ledger does not keep the `MsgId` of the bank's own message.
+            message_id: match self.entry.direction {
+                Direction::Credit => self.format_message_id(),
+                Direction::Debit => String::new(),
+            },
+            instruction_id: get_id("InstrId"),
+            end_to_end_id: get_id("EndToEndId"),
+            transaction_id: get_id("TxId"),
+            has_uetr: true,
+            content: String::new(),
+        };
+        let mut xml = start_document(STATUS_REPORT_NAME, STATUS_REPORT_ROOT);
+        let message_id = derive_entry_message_id("pacs.002", self.entry, self.owner);
+        xml.add_group_header(&message_id, self.entry.time);
+        let report = TransferReport::from_outcome(self.entry.id, outcome);
+        add_transaction_status(
+            &mut xml,
+            &original,
+            &TransactionStatus::from_report(&report),
+        );
+        IncomingMessage {
+            message_type: "pacs.002",
+            document: xml.into_document(),
+        }
+    }
+}

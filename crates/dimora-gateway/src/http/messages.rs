@@ -1,0 +1,202 @@
+//! Takes and delivers single ISO 20022 messages.
+
+use axum::body::Bytes;
+use axum::extract::rejection::BytesRejection;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use dimora_client::read_wall_clock;
+use futures::StreamExt as _;
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::batcher::SharedPermit;
+use super::calls::WaitSeconds;
+use super::error::ApiError;
+use super::events::{FeedRequest, stream_events};
+use super::extract::Query;
+use super::response::XML_CONTENT_TYPE;
+use super::state::{Gateway, SharedGateway};
+use crate::export::{
+    TransactionStatus, build_incoming_message, build_notification, format_message_refusal,
+    format_status_report, has_incoming_message,
+};
+use crate::import::{Action, ImportError, ImportOptions, IsoMessage};
+use crate::report::{Status, TransferReport};
+
+pub const MESSAGES_PATH: &str = "/v1/messages";
+/// A longer body is parsed on a blocking thread, since it would delay other requests.
+const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
+/// Each status request is a signed request of its own.
+const MAX_CONCURRENT_READ_COUNT: usize = 256;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct MessageOptions {
+    /// Waits up to this many seconds for the payees' decisions on instant payments.
+    #[serde(default)]
+    #[param(value_type = u32, maximum = 60, required = false)]
+    wait_s: WaitSeconds,
+    /// Comma-separated elements of an XML envelope that cannot change a payment.
+    ignore_columns: Option<String>,
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+pub enum MessageType {
+    #[serde(rename = "camt.054")]
+    Notification,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct MessageFeedOptions {
+    /// `start` (the default), `now`, or the id of the last event that was processed.
+    #[param(example = "EUR:12-31c14cf4cb9046e2c33acf6c")]
+    cursor: Option<String>,
+    /// Ends the stream after this many entries.
+    limit: Option<u64>,
+    /// Ends the stream after this many seconds, for a client that reads whole responses.
+    #[param(value_type = Option<u32>, maximum = 60)]
+    wait_s: Option<WaitSeconds>,
+    /// Streams a camt.054 for every booked entry, and no other message.
+    #[serde(rename = "type")]
+    #[param(inline)]
+    message_type: Option<MessageType>,
+}
+
+/// Send an ISO 20022 message
+///
+/// The body is pacs.008, pacs.009, pacs.004, pacs.028, camt.056, camt.029, or pacs.002 as the decision on
+/// an incoming instant payment. Any status but 200 has an admi.002. After no answer, or `PDNG` without
+/// `AM05`, send the same message again.
+#[utoipa::path(post, path = "/v1/messages", params(MessageOptions),
+    request_body(content = String, content_type = "application/xml"),
+    responses((status = 200, description = "A pacs.002 with the status of each transaction", body = String, content_type = "application/xml"))
+)]
+pub async fn send_message(
+    State(gateway): SharedGateway,
+    Query(options): Query<MessageOptions>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    let import_options = ImportOptions {
+        ignored_columns: (options.ignore_columns.iter())
+            .flat_map(|names| names.split(',').map(str::to_owned))
+            .collect(),
+        ..ImportOptions::default()
+    };
+    let body = body?;
+    let message = if body.len() <= MAX_INLINE_BODY_BYTES {
+        IsoMessage::read(&body, &import_options)?
+    } else {
+        let task = tokio::task::spawn_blocking(move || IsoMessage::read(&body, &import_options));
+        (task.await).map_err(|error| ImportError::Io(error.into()))??
+    };
+    let permit: SharedPermit = (gateway.pending_transfers)
+        .acquire_permits(message.transaction_count())?
+        .into();
+    let plan = message.plan_actions(&gateway.message_banks, gateway.instant_timeout);
+    let plan = plan.await?;
+    let has_reads = (plan.iter()).any(|it| matches!(it.action, Action::ReadStatus(_)));
+    let concurrency = if has_reads {
+        MAX_CONCURRENT_READ_COUNT
+    } else {
+        plan.len()
+    };
+    let statuses = futures::stream::iter(plan).map(|planned| async {
+        let status = perform_action(&gateway, planned.action, permit.clone(), options.wait_s);
+        (planned.reported_ids, status.await)
+    });
+    let statuses: Vec<_> = statuses.buffered(concurrency).collect().await;
+    let report = format_status_report(statuses, read_wall_clock());
+    Ok(([(header::CONTENT_TYPE, XML_CONTENT_TYPE)], report).into_response())
+}
+
+async fn perform_action(
+    gateway: &Gateway,
+    action: Action,
+    permit: SharedPermit,
+    wait: WaitSeconds,
+) -> TransactionStatus {
+    let report = match action {
+        Action::Pay(item) => gateway.send_transfer(item, permit, wait).await.0,
+        Action::Notify(item) => {
+            let (report, _) = gateway.send_transfer(item, permit, wait).await;
+            return TransactionStatus::from_notice_report(&report);
+        }
+        Action::Reject(None, rejection) => {
+            return TransactionStatus::from_rejection(None, &rejection);
+        }
+        Action::Reject(Some(item), rejection) => {
+            let (report, _) = gateway.send_transfer(item, permit, wait).await;
+            if report.status == Status::Rejected {
+                return TransactionStatus::from_rejection(Some(report.id), &rejection);
+            }
+            report
+        }
+        Action::Resolve(key, decision) => gateway.resolve_transfer(key, decision, permit).await.0,
+        Action::ReadStatus(key) => match gateway.read_transfer(key, wait).await {
+            Ok((report, _)) => report,
+            Err(error) => TransferReport::from_error(key.id, &error),
+        },
+    };
+    TransactionStatus::from_report(&report)
+}
+
+/// Turns every error of `POST /v1/messages` into an admi.002.
+pub async fn convert_errors(request: Request, next: Next) -> Response {
+    let is_message = request.method() == Method::POST && request.uri().path() == MESSAGES_PATH;
+    let mut response = next.run(request).await;
+    if is_message && let Some(error) = response.extensions_mut().remove::<ApiError>() {
+        let code = match (response.status(), error.error) {
+            (StatusCode::BAD_REQUEST, "invalid_file") => "invalid_message",
+            (_, code) => code,
+        };
+        *response.body_mut() =
+            format_message_refusal(code, &error.message, read_wall_clock()).into();
+        let headers = response.headers_mut();
+        headers.insert(
+            header::CONTENT_TYPE,
+            HeaderValue::from_static(XML_CONTENT_TYPE),
+        );
+        headers.remove(header::CONTENT_LENGTH);
+    }
+    response
+}
+
+/// Follow incoming ISO 20022 messages
+///
+/// An event's name is the message's type: `pacs.008`, `pacs.009`, `pacs.004`, `pacs.002`, `camt.054`,
+/// `camt.056` or `camt.029`. Its data is the document, on one line. `ready`, `cursor`, `unavailable` and
+/// `failure` are as in `/v1/credits`.
+#[utoipa::path(get, path = "/v1/messages",
+    params(MessageFeedOptions, ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Overrides `cursor`")),
+    responses((status = 200, description = "A stream, which is endless without `limit` and `wait_s`", body = String, content_type = "text/event-stream"))
+)]
+pub async fn watch_messages(
+    State(gateway): SharedGateway,
+    Query(options): Query<MessageFeedOptions>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let owner = gateway.banks.get_bank(gateway.client().bank()?).await?;
+    let request = FeedRequest {
+        headers: &headers,
+        cursor: options.cursor.as_deref(),
+        filter: match options.message_type {
+            Some(MessageType::Notification) => |entry| entry.kind.is_booked(),
+            None => has_incoming_message,
+        },
+        limit: options.limit,
+        wait: options.wait_s,
+    };
+    let events = stream_events(&gateway, request, move |resolved| {
+        let message = match options.message_type {
+            Some(MessageType::Notification) => build_notification(&resolved, &owner),
+            None => build_incoming_message(&resolved, &owner),
+        };
+        (message.message_type, message.document)
+    });
+    events.await
+}

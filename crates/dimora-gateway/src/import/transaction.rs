@@ -1,0 +1,94 @@
+//! The transactions that a reader finds in ISO 20022 XML, before any bank is looked up.
+
+use dimora_types::{BankId, Decision, Label, Money, ReasonCode, Timestamp, TransferId};
+
+use super::agent_check::AgentCheck;
+use super::dates::TimeRange;
+use super::error::ImportError;
+use super::instruction::{Instruction, OriginalIds};
+
+pub enum Transaction {
+    Payment(Payment),
+    /// A payment of a message that cannot be made as it is written.
+    Invalid(InvalidPayment),
+    Exception(Exception),
+}
+
+pub struct Payment {
+    pub instruction: Instruction,
+    pub checks: Vec<AgentCheck>,
+    /// For an instant payment, the time from which its timeout runs.
+    pub accepted_at: Option<Timestamp>,
+}
+
+pub struct InvalidPayment {
+    /// `None` if the identifiers themselves are invalid.
+    pub id: Option<TransferId>,
+    pub original: OriginalIds,
+    pub dates: Option<TimeRange>,
+    pub error: ImportError,
+}
+
+/// A message about earlier payments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ExceptionKind {
+    Decision,
+    StatusRequest,
+    Return,
+    Recall,
+    RecallAnswer,
+}
+
+impl ExceptionKind {
+    pub const ALL: [Self; 5] = [
+        Self::Decision,
+        Self::StatusRequest,
+        Self::Return,
+        Self::Recall,
+        Self::RecallAnswer,
+    ];
+
+    pub fn message_type(self) -> &'static str {
+        match self {
+            Self::Decision => "pacs.002",
+            Self::StatusRequest => "pacs.028",
+            Self::Return => "pacs.004",
+            Self::Recall => "camt.056",
+            Self::RecallAnswer => "camt.029",
+        }
+    }
+}
+
+/// One transaction of a message about earlier payments.
+pub struct Exception {
+    pub kind: ExceptionKind,
+    /// Its number in the input, from 1.
+    pub position: u64,
+    /// The earlier payment.
+    pub original_id: TransferId,
+    /// Its payer, if `OrgnlMsgId` is one that a gateway has delivered.
+    pub original_payer: Option<BankId>,
+    /// The bank to which the message is addressed.
+    pub receiver: Option<Label>,
+    /// The checks that the sender is this bank.
+    pub checks: Vec<AgentCheck>,
+    /// The identifiers that its status repeats.
+    pub reported_ids: OriginalIds,
+    pub action: ExceptionAction,
+}
+
+pub enum ExceptionAction {
+    ReadStatus,
+    Resolve(Decision),
+    Send(LinkedTransfer),
+}
+
+/// A return, or the notice that carries a recall or its answer.
+pub struct LinkedTransfer {
+    pub id: TransferId,
+    /// The returned amount. For a notice, the original's amount if the message has it.
+    pub money: Option<Money>,
+    pub reason: ReasonCode,
+    pub dates: Option<TimeRange>,
+    pub details: String,
+}
