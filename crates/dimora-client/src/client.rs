@@ -178,7 +178,7 @@ impl Client {
 
     /// Sends `request`, which this client's key must have signed. It calls `callback` exactly once,
     /// with the verified receipt or an error. The callback runs on one of the client's tasks, or
-    /// inside this call, so it must not block.
+    /// inside a call of this client, so it must not block.
     pub fn submit_with_callback(
         &self,
         request: Arc<SignedRequest>,
@@ -226,7 +226,7 @@ impl Client {
             value,
             request,
             receipt,
-            cluster_id: *self.cluster().cluster_id(),
+            cluster_id: self.session().identity.cluster_id,
         })
     }
 }

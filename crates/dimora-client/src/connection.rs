@@ -38,15 +38,21 @@ async fn serve_connection(
     session.update_from(id, |dispatcher, now| {
         dispatcher.handle_connected(id.node, now)
     });
-    // The writer has a task of its own, so that a write does not poll the reader. The set aborts it on drop.
-    let mut writer_task = JoinSet::new();
-    writer_task.spawn(queue.clone().write_messages(writer));
+    // With a task each, a write does not poll the reader, and neither polls the cluster file, which all
+    // connections share. The set aborts them on drop.
+    let mut tasks = JoinSet::new();
+    let write_messages = queue.clone().write_messages(writer);
+    tasks.spawn(async { Ok(write_messages.await?) });
+    tasks.spawn(read_messages(
+        session.clone(),
+        id,
+        reader,
+        queue,
+        after_sequence,
+    ));
     let is_key_replaced = |it: &ClusterFile| it.committee().get_key(id.node) != Some(&node_key);
     tokio::select! {
-        result = read_messages(session, id, reader, &queue, after_sequence) => result,
-        Some(result) = writer_task.join_next() => {
-            Ok(result.unwrap_or(Err(TransportError::Closed))?)
-        }
+        Some(result) = tasks.join_next() => result.map_err(|_| TransportError::Closed)?,
         () = session.context.wait_for_cluster(is_key_replaced) => {
             Err(NodeFailure::Unreachable("the operators have replaced its key".to_owned()).into())
         }
@@ -54,10 +60,10 @@ async fn serve_connection(
 }
 
 async fn read_messages(
-    session: &Arc<Session>,
+    session: Arc<Session>,
     id: ConnectionId,
     mut reader: FrameReader,
-    queue: &SendQueue,
+    queue: Arc<SendQueue>,
     mut update_sequence: u64,
 ) -> Result<Infallible, ConnectionError> {
     let node = id.node;
@@ -105,7 +111,7 @@ async fn read_messages(
                 session.update_from(id, |state, now| state.handle_pong(node, refusal, now));
             }
             NodeMessage::Updates(updates) => {
-                update_sequence = adopt_page(session, update_sequence, &updates)?;
+                update_sequence = adopt_page(&session, update_sequence, &updates)?;
                 session.update_from(id, |state, now| state.handle_updates(node, now));
             }
             NodeMessage::ProtocolError { cause } => {

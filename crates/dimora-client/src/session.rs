@@ -1,6 +1,6 @@
 //! Drives the dispatcher with real connections and a real clock.
 //!
-//! A client has one timer task and two tasks per connection, and none per request. Whoever has an
+//! A client has one timer task and three tasks per connection, and none per request. Whoever has an
 //! input locks the dispatcher and applies its effects. Callbacks run after the lock is released.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -10,6 +10,7 @@ use dimora_dispatch::{CallId, DispatchError, Dispatcher, Effect, MAX_QUERY_COUNT
 use dimora_transport::Dialer;
 use dimora_types::{Answer, NodeId, NodeQuery, Query, Receipt, SignedRequest};
 use slab::Slab;
+use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -26,6 +27,7 @@ use crate::signer::Identity;
 
 pub(crate) type ReceiptCallback = Box<dyn FnOnce(Result<Receipt, ClientError>) + Send>;
 pub(crate) type AnswerCallback = Box<dyn FnOnce(Result<Answer, NodeFailure>) + Send>;
+type Submissions = SmallVec<[(Arc<SignedRequest>, ReceiptCallback); 1]>;
 
 pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
@@ -42,6 +44,8 @@ pub(crate) struct Session {
     pub runtime: Handle,
     started_at: Instant,
     timer_wakeup: Notify,
+    /// If it is not empty, the thread that has added the first will pass them all to the dispatcher.
+    submissions: Mutex<Submissions>,
     state: Mutex<State>,
 }
 
@@ -108,6 +112,7 @@ impl Session {
             runtime: Handle::current(),
             started_at: Instant::now(),
             timer_wakeup: Notify::new(),
+            submissions: Mutex::default(),
             state: Mutex::new(State {
                 dispatcher: Dispatcher::new(committee, ranking, config, rand::random()),
                 receipt_callbacks: Slab::new(),
@@ -149,16 +154,33 @@ impl Session {
     }
 
     /// `callback` gets the verified receipt or an error, exactly once.
+    ///
+    /// One thread at a time waits for the dispatcher, and passes it the requests that other threads
+    /// have submitted meanwhile. Those return at once, and the dispatcher stays in one core's cache.
     pub fn submit_request(
         self: &Arc<Self>,
         request: Arc<SignedRequest>,
         callback: ReceiptCallback,
     ) {
+        {
+            let mut submissions = self.lock_submissions();
+            submissions.push((request, callback));
+            if submissions.len() > 1 {
+                return;
+            }
+        }
         let mut state = self.lock();
-        let call = CallId(state.receipt_callbacks.insert(callback));
-        self.apply_input(state, |dispatcher, now| {
-            dispatcher.handle_submit(call, request, now)
-        });
+        let submissions = std::mem::take(&mut *self.lock_submissions());
+        let now = self.started_at.elapsed();
+        for (request, callback) in submissions {
+            let call = CallId(state.receipt_callbacks.insert(callback));
+            state.dispatcher.handle_submit(call, request, now);
+        }
+        self.apply_effects(state);
+    }
+
+    fn lock_submissions(&self) -> MutexGuard<'_, Submissions> {
+        (self.submissions.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn send_query(self: &Arc<Self>, node: NodeId, query: NodeQuery, callback: AnswerCallback) {
@@ -175,6 +197,10 @@ impl Session {
         input: impl FnOnce(&mut Dispatcher, Duration),
     ) {
         input(&mut state.dispatcher, self.started_at.elapsed());
+        self.apply_effects(state);
+    }
+
+    fn apply_effects(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let mut actions = Vec::new();
         while let Some(effect) = state.dispatcher.poll_effect() {
             actions.extend(self.apply_effect(&mut state, effect));

@@ -110,7 +110,7 @@ impl ClusterUnderTest for RemoteCluster {
     }
 
     fn bank_placement(&self) -> BankPlacement {
-        BankPlacement::Direct {
+        BankPlacement::Remote {
             region: self.region,
         }
     }

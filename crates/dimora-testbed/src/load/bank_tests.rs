@@ -49,7 +49,7 @@ async fn record_overloaded_payment(retry_overloaded: bool) -> Response {
         offset: BankOffset(0),
         clients: clients.into(),
     };
-    let shards = plan_shards(&scenario, 1, 2);
+    let shards = plan_shards(&scenario, 1, true, 2);
     let arrival = Arrivals::new(&scenario, &shards[0]).next().unwrap();
     let prepared = builder.prepare_arrival(arrival, read_wall_clock()).unwrap();
     let banks = BankSet::new(&scenario, builder, recorder.clone());

@@ -172,7 +172,8 @@ fn create_clients(
                 config.connector = Arc::new(RelayConnector { topology, source });
             }
             BankPlacement::Packets => config.connector = Arc::new(PacketConnector { source }),
-            BankPlacement::Direct { region: preferred } => region = preferred.unwrap_or(region),
+            BankPlacement::Direct => {}
+            BankPlacement::Remote { region: preferred } => region = preferred.unwrap_or(region),
         }
         config.region = Some(Deployment::format_region(region));
         Ok(Client::new(

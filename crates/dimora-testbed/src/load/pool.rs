@@ -28,8 +28,10 @@ pub enum BankPlacement {
     Relayed,
     /// The same, behind the runner's packet network.
     Packets,
-    /// Banks connect directly. They prefer the nodes of `region`, or of a drawn one.
-    Direct { region: Option<usize> },
+    /// Banks connect directly, and prefer the nodes of a drawn region.
+    Direct,
+    /// The same, on a host without nodes. If `region` is given, they prefer its nodes.
+    Remote { region: Option<usize> },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +72,8 @@ impl GeneratorPool {
         let descriptor_count = get_open_file_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
         let max_bank_count = (descriptor_count / scenario.node_count()).max(1);
         let core_count = available_parallelism()?.get();
-        let shards = plan_shards(scenario, core_count, max_bank_count);
+        let has_local_nodes = !matches!(placement, BankPlacement::Remote { .. });
+        let shards = plan_shards(scenario, core_count, has_local_nodes, max_bank_count);
         let presigning = scenario.is_presigned.then(|| Presigning {
             origin: read_wall_clock(),
             thread_count: core_count.div_ceil(shards.len()),

@@ -19,8 +19,10 @@ const UNIT_DECISIONS_PER_S: f64 = 12_000.0;
 /// After a fault or a stall of the host, the banks resend and collect a backlog of receipts, which
 /// takes a multiple of the steady load.
 const HEADROOM: f64 = 4.0;
-/// Each generator adds wake-ups, so generators for `HEADROOM` get only a part of the cores.
+/// Each generator adds wake-ups, so beside nodes the generators for `HEADROOM` get only a part of the cores.
 const CORES_PER_HEADROOM_GENERATOR: usize = 4;
+/// Without nodes each gets one core for its event loop, and one for signing.
+const CORES_PER_REMOTE_GENERATOR: usize = 2;
 /// A node keeps 32 connections per bank, and closes the oldest beyond that.
 const MAX_SHARDS_PER_BANK: u32 = 8;
 
@@ -93,12 +95,21 @@ struct SharedShard {
 }
 
 /// Returns one shard per generator. None has more than `max_bank_count` banks, which is at least 1.
-pub fn plan_shards(scenario: &Scenario, core_count: usize, max_bank_count: usize) -> Vec<Shard> {
+pub fn plan_shards(
+    scenario: &Scenario,
+    core_count: usize,
+    has_local_nodes: bool,
+    max_bank_count: usize,
+) -> Vec<Shard> {
     let loads = estimate_bank_loads(scenario);
     let total_load: f64 = loads.iter().sum();
     let steady_count = core_count.min(total_load.ceil() as usize);
+    let cores_per_generator = match has_local_nodes {
+        true => CORES_PER_HEADROOM_GENERATOR,
+        false => CORES_PER_REMOTE_GENERATOR,
+    };
     let headroom_count =
-        (core_count / CORES_PER_HEADROOM_GENERATOR).min((total_load * HEADROOM).ceil() as usize);
+        (core_count / cores_per_generator).min((total_load * HEADROOM).ceil() as usize);
     let max_shard_load = (total_load / core_count as f64).max(1.0);
 
     let isolated_rank = find_isolated_rank(scenario);
@@ -162,7 +173,7 @@ mod tests {
         for other_keys in ["", "banks = { payer_zipf = 1.7 }"] {
             let scenario = parse_scenario(250_000, other_keys);
             let loads = estimate_bank_loads(&scenario);
-            let shard_loads: Vec<f64> = (plan_shards(&scenario, 32, 5000).iter())
+            let shard_loads: Vec<f64> = (plan_shards(&scenario, 32, true, 5000).iter())
                 .map(|shard| {
                     let get_load = |rank| loads[rank as usize - 1] * shard.get_share(rank);
                     shard.list_ranks().map(get_load).sum()
@@ -174,9 +185,16 @@ mod tests {
     }
 
     #[test]
+    fn host_without_nodes_has_a_generator_per_two_cores() {
+        let scenario = parse_scenario(31_000, "");
+        assert_eq!(plan_shards(&scenario, 8, true, 5000).len(), 2);
+        assert_eq!(plan_shards(&scenario, 8, false, 5000).len(), 4);
+    }
+
+    #[test]
     fn busiest_and_flooding_bank_have_a_shard_each_and_the_others_fit_the_descriptors() {
         let flood = "event = [{ at_s = 0, kind = 'traffic', payers = 9, transfers_per_s = 5 }]";
-        let shards = plan_shards(&parse_scenario(100, flood), 2, 1000);
+        let shards = plan_shards(&parse_scenario(100, flood), 2, true, 1000);
         let ranks: Vec<Vec<_>> = shards.iter().map(|it| it.list_ranks().collect()).collect();
         assert_eq!(ranks[..2], [[1], [9]]);
         assert_eq!(ranks.len(), 5);

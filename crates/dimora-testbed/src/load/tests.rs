@@ -7,7 +7,7 @@ fn list_arrivals(text: &str, load_factor: f64) -> Vec<Arrival> {
         load_factor,
         ..Scenario::parse(text).unwrap()
     };
-    let shards = plan_shards(&scenario, 32, 1000);
+    let shards = plan_shards(&scenario, 32, true, 1000);
     (shards.iter())
         .flat_map(|shard| Arrivals::new(&scenario, shard))
         .collect()

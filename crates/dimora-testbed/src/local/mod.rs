@@ -160,7 +160,7 @@ impl ClusterUnderTest for LocalCluster {
         } else if self.shaper.is_some() {
             BankPlacement::Relayed
         } else {
-            BankPlacement::Direct { region: None }
+            BankPlacement::Direct
         }
     }
 
