@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
-use dimora_ledger::testing::{TestCluster, derive_test_key};
+use dimora_ledger::testing::{TestCluster, build_test_status, derive_test_key};
 use dimora_transport::{Acceptor, TransportError};
 use dimora_types::*;
 use tokio::net::{TcpListener, TcpStream};
@@ -77,7 +77,8 @@ impl ImitatedCluster {
                     }
                     ClientMessage::FollowUpdates { .. } => continue,
                     ClientMessage::Query { id, .. } => {
-                        NodeMessage::Answer { id, result: Ok(Answer::Updates(Vec::new())) }
+                        let status = build_test_status(node, read_wall_clock());
+                        NodeMessage::Answer { id, result: Ok(Answer::Status(status.into())) }
                     }
                     ClientMessage::Ping => NodeMessage::Pong { refusal: None },
                 },
@@ -169,6 +170,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let _runtime_guard = client_runtime.enter();
     let key = derive_test_key(Submitter::Bank(BankId(1)));
     let client = Client::new(context, key, ClientConfig::default())?;
+    // Until this has succeeded, the client checks each receipt twice.
+    client_runtime.block_on(client.update_cluster())?;
     let receipt_count = Arc::new(AtomicU64::new(0));
     for _ in 0..thread_count * TASKS_PER_THREAD {
         tokio::spawn(send_transfers(client.clone(), receipt_count.clone()));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use dimora_dispatch::NodeFailure;
 use dimora_types::{
-    Answer, Attestation, Evidence, NodeId, NodeQuery, ReplicaStatus, Signed, Timestamp, View,
+    Answer, Attestation, Evidence, LinkStatus, NodeId, NodeQuery, ReplicaStatus, Signed, Timestamp,
+    View,
 };
 use tokio::sync::oneshot;
 
@@ -25,6 +26,17 @@ impl Client {
     /// If the cluster has no such node.
     pub async fn get_history_status(&self, node: NodeId) -> Result<ReplicaStatus, NodeFailure> {
         self.query_status(node, NodeQuery::HistoryStatus).await
+    }
+
+    /// Returns what `node` claims about its links to the peers that it is connected to.
+    ///
+    /// # Panics
+    /// If the cluster has no such node.
+    pub async fn get_links(&self, node: NodeId) -> Result<Vec<LinkStatus>, NodeFailure> {
+        match self.query_node(node, NodeQuery::Links).await? {
+            Answer::Links(links) => Ok(links),
+            _ => Err(build_answer_failure()),
+        }
     }
 
     async fn query_status(

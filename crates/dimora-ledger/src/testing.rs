@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use dimora_types::{
     AdminAction, Amount, BankId, BankSpec, Batch, Block, ClusterFile, ClusterSpec, Currency, Cut,
-    InstanceId, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, RuleVersion, SecretKey,
-    Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip, TransferKey, View, hash_value,
+    InstanceId, Money, NodeId, NodeSpec, Operation, OperatorSet, Proposal, ReplicaStatus, Role,
+    RuleVersion, SecretKey, Signed, SignedCommand, SignedRequest, Submitter, Timestamp, Tip,
+    TransferKey, View, WatchdogStatus, hash_value,
 };
 
 pub use crate::id_log::preload::IdPreload;
@@ -31,6 +32,29 @@ pub struct TestCluster {
 /// Returns the genesis key of a member of every [`TestCluster`].
 pub fn derive_test_key(owner: Submitter) -> SecretKey {
     SecretKey::from_seed(hash_value("dimora/test-key/1", &owner).0)
+}
+
+/// Returns the status of a voting node of 4 that has no block.
+pub fn build_test_status(node: NodeId, ledger_time: Timestamp) -> ReplicaStatus {
+    ReplicaStatus {
+        node,
+        role: Role::Voting,
+        view: View(0),
+        master_primary: NodeId(0),
+        block_height: 0,
+        agreed_height: 0,
+        ledger_time,
+        voting_node_count: 4,
+        quorum: 3,
+        recovering_lanes: Vec::new(),
+        certification_baseline_ms: 0,
+        certification_delay_ms: 0,
+        instances: Vec::new(),
+        nodes: Vec::new(),
+        watchdog: WatchdogStatus::default(),
+        is_measuring: true,
+        problems: Vec::new(),
+    }
 }
 
 impl TestCluster {

@@ -19,6 +19,7 @@ mod frame;
 mod hello;
 mod resolver;
 mod tcp_options;
+mod tcp_statistics;
 mod tls;
 mod updates;
 
@@ -30,5 +31,6 @@ pub use error::TransportError;
 pub use frame::{Connection, FrameReader, FrameWriter};
 pub use hello::{Channel, Refusal, VersionRange};
 pub use tcp_options::check_bbr_support;
+pub use tcp_statistics::{TcpAddresses, TcpStatistics};
 pub use tls::HandshakeSigner;
 pub use updates::UpdateSource;

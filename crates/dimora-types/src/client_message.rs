@@ -11,6 +11,7 @@ use crate::MAX_REQUEST_TRANSFER_COUNT;
 use crate::account::AccountEntry;
 use crate::block::{BlockCertificate, Reply};
 use crate::cluster_update::ClusterUpdate;
+use crate::committee::MAX_NODE_COUNT;
 use crate::currency::Currency;
 use crate::customer_details::{DetailsRequest, MAX_PAGE_DETAILS_COUNT, SealedDetails};
 use crate::encoding::decode_list;
@@ -20,6 +21,7 @@ use crate::founding::{Founding, FoundingState};
 use crate::hash::Digest;
 use crate::ids::{BankId, Height, Timestamp, View};
 use crate::ledger_query::{LedgerAnswer, LedgerQuery, StreamQuery};
+use crate::link_status::LinkStatus;
 use crate::outcome::MAX_CURRENCY_COUNT;
 use crate::receipt::OutcomeProof;
 use crate::request::SignedRequest;
@@ -108,6 +110,8 @@ pub enum NodeQuery {
     NewEntries(EntryPoll),
     /// Open only to the current key of an operator or an auditor.
     Stream(StreamQuery),
+    /// Open to any key: the quality of the node's links to the peers that it is connected to.
+    Links,
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -182,6 +186,7 @@ pub enum Answer {
     NewEntries(
         #[borsh(deserialize_with = "decode_list::<MAX_CURRENCY_COUNT, _>")] Vec<AccountTail>,
     ),
+    Links(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] Vec<LinkStatus>),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
-use dimora_ledger::testing::{TestCluster, derive_test_key};
+use dimora_ledger::testing::{TestCluster, build_test_status, derive_test_key};
 use dimora_ledger::{Ledger, MemoryStore};
 use dimora_transport::{Acceptor, TransportError};
 use dimora_types::*;
@@ -400,7 +400,10 @@ impl MockCluster {
                     query: NodeQuery::Status,
                 } => NodeMessage::Answer {
                     id,
-                    result: Ok(Answer::Status(Box::new(build_status(node)))),
+                    result: Ok(Answer::Status(Box::new(build_test_status(
+                        node,
+                        read_wall_clock(),
+                    )))),
                 },
                 ClientMessage::Query {
                     id,
@@ -733,28 +736,6 @@ fn has_late_bound(sequence: u64) -> bool {
 
 fn is_pruned(sequence: u64, last_sequence: u64) -> bool {
     sequence <= last_sequence && !sequence.is_multiple_of(3)
-}
-
-fn build_status(node: NodeId) -> ReplicaStatus {
-    ReplicaStatus {
-        node,
-        role: Role::Voting,
-        view: View(0),
-        master_primary: NodeId(0),
-        block_height: 0,
-        agreed_height: 0,
-        ledger_time: read_wall_clock(),
-        voting_node_count: 4,
-        quorum: 3,
-        recovering_lanes: Vec::new(),
-        certification_baseline_ms: 0,
-        certification_delay_ms: 0,
-        instances: Vec::new(),
-        nodes: Vec::new(),
-        watchdog: WatchdogStatus::default(),
-        is_measuring: true,
-        problems: Vec::new(),
-    }
 }
 
 pub fn create_transfer(id: u128, payee: u32, amount: u64) -> Transfer {

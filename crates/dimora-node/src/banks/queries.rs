@@ -226,6 +226,10 @@ impl QuerySession {
             NodeQuery::HistoryStatus => {
                 Ok(Some(Answer::Status(context.build_history_status().into())))
             }
+            NodeQuery::Links => {
+                let links = context.metrics.links.list_links(std::time::Instant::now());
+                Ok(Some(Answer::Links(links)))
+            }
             NodeQuery::FoundingState => {
                 Ok(Some(Answer::FoundingState(context.get_founding_state())))
             }

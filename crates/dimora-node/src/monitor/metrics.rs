@@ -9,6 +9,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use super::limit::Limits;
+use super::links::LinkMonitor;
 use super::service::ServiceMonitor;
 
 pub type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
@@ -17,6 +18,7 @@ pub struct Metrics {
     pub registry: Registry,
     pub limits: Limits,
     pub service: ServiceMonitor,
+    pub links: LinkMonitor,
     pub queue_delays: QueueDelays,
     pub executed_requests: Counter,
     pub executed_transfers: Counter,
@@ -71,6 +73,7 @@ impl Metrics {
                 service.clone(),
             ),
             service,
+            links: LinkMonitor::default(),
             complaints: builder.create("complaints", "Complaints of this node about the master"),
             outdated_disk_events: builder.create(
                 "outdated_disk_events",

@@ -6,6 +6,7 @@ mod execution_lag;
 mod health;
 mod http;
 pub mod limit;
+mod links;
 pub mod logging;
 pub mod metrics;
 mod page_data;

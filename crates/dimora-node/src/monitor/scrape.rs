@@ -1,7 +1,7 @@
 //! The Prometheus exposition: the registry's metrics, and those that are read at scrape time.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dimora_types::{ReplicaStatus, Role};
 use prometheus_client::encoding::text::{encode, encode_registry};
@@ -34,6 +34,7 @@ impl Monitor {
         snapshot.add_cluster_state(&status);
         snapshot.add_watchdog_state(&status);
         snapshot.add_service_state(&status);
+        snapshot.add_link_state(&self.context.metrics.links.list_links(Instant::now()));
         snapshot.add_view_ends(&self.recent_view_ends.lock(), (self.wall_clock)());
         let start_time_s = convert_to_seconds(self.start_time.0);
         snapshot.add_gauge("start_time_seconds", "When the node started", start_time_s);

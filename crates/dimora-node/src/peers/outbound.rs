@@ -171,11 +171,13 @@ impl OutboundLink {
         let silence = SilenceTimer::default();
         let silence_timeout = compute_silence_timeout(SILENCE_TIMEOUT, connection.round_trip);
         (self.context.repair_inbox).set_round_trip(self.peer, connection.round_trip);
+        let links = &self.context.metrics.links;
         tokio::select! {
             result = self.write_frames(connection.writer) => result,
             result = read_keep_alives(connection.reader, &silence) => result,
             error = silence.wait_for_silence(silence_timeout) => Err(error),
             never = self.queue_keep_alives() => never,
+            never = links.sample_connection(self.peer, self.channel, connection.tcp_addresses) => never,
             () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
         }
     }

@@ -1,6 +1,7 @@
 //! `dimora status`: asks every node for its status.
 
 mod claims;
+mod links;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,9 @@ pub struct Command {
     /// Also wait until every node has checked its blocks and history, and lacks none that it should hold
     #[arg(long, requires = "wait")]
     history: bool,
+    /// Also show the round trip, loss and congestion control of each link between two nodes
+    #[arg(long)]
+    links: bool,
 }
 
 impl Command {
@@ -50,12 +54,15 @@ impl Command {
         let report = loop {
             // A new client each time, so that no back-off delays the answer.
             let client = create_observer(context.clone(), self.timeout);
-            let report = fetch_report(&client, self.history).await;
+            let mut report = fetch_report(&client, self.history).await;
             let is_complete = report.is_complete() && (!self.history || report.has_all_history());
             let comparison = client.check_comparison();
             let is_last = self.wait.is_none_or(|wait| started_at.elapsed() >= wait);
             if (is_complete && comparison.is_ok()) || is_last {
                 comparison?;
+                if self.links {
+                    report.links = Some(links::fetch_links(&client, &report.nodes).await);
+                }
                 break report;
             }
             tokio::time::sleep(WAIT_POLL_INTERVAL).await;

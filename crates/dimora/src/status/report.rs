@@ -12,6 +12,7 @@ use dimora_types::{
 use serde::Serialize;
 
 use super::claims::{Claims, LedgerState};
+use super::links::LinkReport;
 use crate::output::{format_bank, format_time};
 
 /// A node that is this far behind in ledger time is reported as behind.
@@ -45,6 +46,9 @@ pub struct StatusReport {
     pub nodes: Vec<NodeReport>,
     pub worst_banks: Vec<BankReport>,
     pub problems: Vec<ProblemReport>,
+    /// `None` unless they were requested.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub links: Option<Vec<LinkReport>>,
 }
 
 #[derive(Serialize)]
@@ -174,6 +178,7 @@ impl StatusReport {
             nodes,
             worst_banks: worst_banks.collect(),
             problems: list_problems(answers),
+            links: None,
         }
     }
 }

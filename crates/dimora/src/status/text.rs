@@ -5,6 +5,7 @@ use std::fmt::{self, Formatter};
 use dimora_types::{Role, TransferRates};
 
 use super::claims::LedgerState;
+use super::links::write_links;
 use super::report::{BankReport, InstanceReport, NodeReport, StatusReport};
 use crate::output::format_nodes;
 
@@ -194,6 +195,9 @@ impl fmt::Display for StatusReport {
                 format_known(service.map(|it| it.refused_per_s)),
                 report.describe_state()
             )?;
+        }
+        if let Some(links) = &self.links {
+            write_links(links, formatter)?;
         }
         Ok(())
     }

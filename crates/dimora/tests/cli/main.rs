@@ -25,6 +25,7 @@ mod instant_payments;
 mod interrupted_start;
 mod ledger;
 mod ledger_watch;
+mod links;
 mod lost_directories;
 mod margin;
 mod message_fixture;

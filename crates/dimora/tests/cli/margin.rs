@@ -66,7 +66,7 @@ fn start_cluster_with_one_way_partition() -> Fixture {
     cluster
 }
 
-fn read_metrics(cluster: &Fixture, node: u64) -> String {
+pub fn read_metrics(cluster: &Fixture, node: u64) -> String {
     let config: toml::Table = cluster
         .read_file(&format!("node-{node}/node.toml"))
         .parse()

@@ -1,0 +1,158 @@
+//! The round trip, loss and congestion control of the connections over which this node sends.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use dimora_transport::{Channel, TcpAddresses, TcpStatistics};
+use dimora_types::{LinkStatus, NodeId};
+use parking_lot::Mutex;
+
+use super::scrape::Snapshot;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A link whose control connection has had no sample for this long is not listed.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
+/// The weight of a segment in the loss ratio falls to 1/e in this time.
+const LOSS_TIME_CONSTANT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct LinkMonitor(Mutex<BTreeMap<NodeId, PeerLink>>);
+
+struct PeerLink {
+    /// The weighted segment counts of both connections at `updated_at`.
+    sent_weight: f64,
+    retransmitted_weight: f64,
+    updated_at: Instant,
+    control_sample: Option<(TcpStatistics, Instant)>,
+}
+
+impl LinkMonitor {
+    /// Samples a connection to `peer` until the future is dropped. `addresses` is `None` unless it uses TCP.
+    pub async fn sample_connection<Never>(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        addresses: Option<TcpAddresses>,
+    ) -> Never {
+        let mut previous = TcpStatistics::default();
+        loop {
+            if let Some(Ok(current)) = addresses.map(TcpAddresses::read_statistics) {
+                self.record_sample(peer, channel, &previous, &current, Instant::now());
+                previous = current;
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    fn record_sample(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        previous: &TcpStatistics,
+        current: &TcpStatistics,
+        now: Instant,
+    ) {
+        let mut links = self.0.lock();
+        let link = links.entry(peer).or_insert(PeerLink {
+            sent_weight: 0.0,
+            retransmitted_weight: 0.0,
+            updated_at: now,
+            control_sample: None,
+        });
+        let sent_count = (current.sent_segment_count).wrapping_sub(previous.sent_segment_count);
+        let retransmitted_count = (current.retransmitted_segment_count)
+            .wrapping_sub(previous.retransmitted_segment_count);
+        let decay = (-(now - link.updated_at).div_duration_f64(LOSS_TIME_CONSTANT)).exp();
+        link.sent_weight = link.sent_weight * decay + f64::from(sent_count);
+        link.retransmitted_weight =
+            link.retransmitted_weight * decay + f64::from(retransmitted_count);
+        link.updated_at = now;
+        if channel == Channel::Control {
+            link.control_sample = Some((current.clone(), now));
+        }
+    }
+
+    /// Returns the links that are connected, by ascending peer.
+    pub fn list_links(&self, now: Instant) -> Vec<LinkStatus> {
+        let build_status = |(peer, link): (&NodeId, &PeerLink)| {
+            let sample = link.control_sample.as_ref();
+            let (control, _) = sample.filter(|(_, time)| now - *time < SAMPLE_LIFETIME)?;
+            let loss_ratio = link.retransmitted_weight / link.sent_weight.max(1.0);
+            Some(LinkStatus {
+                peer: *peer,
+                round_trip_us: control.round_trip.as_micros() as u64,
+                loss_ppm: (loss_ratio.min(1.0) * 1e6).round() as u32,
+                congestion_control: control.congestion_control.parse().ok()?,
+            })
+        };
+        self.0.lock().iter().filter_map(build_status).collect()
+    }
+}
+
+impl Snapshot {
+    pub(super) fn add_link_state(&mut self, links: &[LinkStatus]) {
+        let help = "TCP's round trip to a connected peer";
+        let values = (links.iter()).map(|link| (link.peer, link.round_trip_us as f64 / 1e6));
+        self.add_labelled_gauges("link_round_trip_seconds", help, "peer", values);
+        let help = "Retransmitted share of the recent segments to a connected peer";
+        let values = (links.iter()).map(|link| (link.peer, f64::from(link.loss_ppm) / 1e6));
+        self.add_labelled_gauges("link_loss_ratio", help, "peer", values);
+        let help = "1 for the congestion control of the link to a connected peer";
+        let series = links.iter().map(|link| {
+            let name = link.congestion_control.to_string();
+            ([("peer", link.peer.to_string()), ("name", name)], 1.0)
+        });
+        self.add_gauge_family("link_congestion_control_info", help, series);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_sample(round_trip_ms: u64, sent: u32, retransmitted: u32) -> TcpStatistics {
+        TcpStatistics {
+            round_trip: Duration::from_millis(round_trip_ms),
+            sent_segment_count: sent,
+            retransmitted_segment_count: retransmitted,
+            congestion_control: "bbr".to_owned(),
+        }
+    }
+
+    #[test]
+    fn loss_covers_both_connections_and_fades_and_a_closed_link_disappears() {
+        let (monitor, peer, start) = (LinkMonitor::default(), NodeId(2), Instant::now());
+        let control = create_sample(40, 100, 0);
+        monitor.record_sample(
+            peer,
+            Channel::Control,
+            &TcpStatistics::default(),
+            &control,
+            start,
+        );
+        // Both counts wrap around.
+        let [previous, bulk] = [
+            create_sample(90, u32::MAX, u32::MAX),
+            create_sample(90, 899, 29),
+        ];
+        monitor.record_sample(peer, Channel::Bulk, &previous, &bulk, start);
+        let expected = LinkStatus {
+            peer,
+            round_trip_us: 40_000,
+            loss_ppm: 30_000,
+            congestion_control: "bbr".parse().unwrap(),
+        };
+        assert_eq!(monitor.list_links(start), [expected]);
+        assert_eq!(monitor.list_links(start + SAMPLE_LIFETIME), []);
+
+        let later = start + 5 * LOSS_TIME_CONSTANT;
+        monitor.record_sample(
+            peer,
+            Channel::Control,
+            &control,
+            &create_sample(40, 1100, 0),
+            later,
+        );
+        assert_eq!(monitor.list_links(later)[0].loss_ppm, 201);
+    }
+}
