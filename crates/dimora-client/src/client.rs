@@ -120,9 +120,9 @@ impl Client {
         submitter: Option<Submitter>,
         config: ClientConfig,
     ) -> Self {
-        let (cluster_id, public_key) = (*context.cluster().cluster_id(), signer.public_key());
+        let public_key = signer.public_key();
         let identity = Identity {
-            cluster_id,
+            context: context.clone(),
             signer,
             public_key,
             submitter,
@@ -212,10 +212,18 @@ impl Client {
     /// `extract` returns `None` if the outcome does not fit the request.
     pub(crate) async fn submit_and_extract<T>(
         &self,
-        request: Arc<SignedRequest>,
+        mut request: Arc<SignedRequest>,
         extract: impl FnOnce(&Outcome) -> Option<T>,
     ) -> Result<Verified<T>, ClientError> {
-        let receipt = self.submit(request.clone()).await?;
+        let receipt = loop {
+            let error = match self.submit(request.clone()).await {
+                Ok(receipt) => break receipt,
+                Err(error) => error,
+            };
+            // The nodes send a new era before they refuse a signature of the previous one.
+            let identity = &self.session().identity;
+            request = identity.sign_for_current_era(&request)?.ok_or(error)?;
+        };
         if let Outcome::Failed(failure) = receipt.outcome() {
             return Err(ClientError::Failed(*failure));
         }
@@ -226,7 +234,7 @@ impl Client {
             value,
             request,
             receipt,
-            cluster_id: self.session().identity.cluster_id,
+            cluster_id: *self.session().context.initial_cluster.cluster_id(),
         })
     }
 }

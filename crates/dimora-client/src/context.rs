@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use dimora_dispatch::NodeFailure;
 use dimora_types::{
-    BlockCertificate, ClusterFile, ClusterFileError, ClusterUpdate, Height, NodeId, OutcomeProof,
-    PublicKey, Receipt, ReceiptError, hash_value,
+    BlockCertificate, ClusterFile, ClusterFileError, ClusterUpdate, Digest, Height, NodeId,
+    OutcomeProof, PublicKey, Receipt, ReceiptError, hash_value,
 };
 use tokio::sync::{OnceCell, watch};
 
@@ -92,6 +92,10 @@ impl ClusterContext {
     /// The cluster file with the updates that the nodes have supplied so far.
     pub fn cluster(&self) -> Arc<ClusterFile> {
         self.cluster.borrow().clone()
+    }
+
+    pub(crate) fn get_era_id(&self) -> Digest {
+        *self.cluster.borrow().era_id()
     }
 
     /// Completes once `is_reached` holds for the cluster file.

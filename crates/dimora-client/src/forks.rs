@@ -199,8 +199,9 @@ async fn compare_list(
         updates.extend(page);
         let is_adopted = context.adopt_updates(&updates).is_ok();
         let current = context.cluster();
+        let own_updates = &current.updates()[initial.updates().len()..];
         let is_contained =
-            starts_with_changes(&current.updates()[initial.updates().len()..], &updates);
+            starts_with_changes(own_updates, strip_superseded_era(&updates, &current));
         // A list that agrees costs no further signature check.
         if !(is_adopted && is_contained) {
             verified = (verified.extend(verified.skip_known_updates(&updates)))
@@ -228,12 +229,35 @@ async fn compare_list(
     Ok(())
 }
 
+/// Hostile nodes can complete the start of a record that the operators have replaced. Its era has no update.
+fn strip_superseded_era<'a>(
+    updates: &'a [ClusterUpdate],
+    cluster: &ClusterFile,
+) -> &'a [ClusterUpdate] {
+    let record = updates
+        .last()
+        .and_then(|it| it.command.action.as_era_record());
+    let is_superseded = record.is_some_and(|it| cluster.committee().is_superseded(it));
+    &updates[..updates.len() - usize::from(is_superseded)]
+}
+
+/// Omits the record of an era that the next update replaces.
+fn list_permanent_changes(updates: &[ClusterUpdate]) -> impl Iterator<Item = &ClusterUpdate> {
+    updates.iter().enumerate().filter_map(|(index, update)| {
+        let next_record = updates
+            .get(index + 1)
+            .and_then(|it| it.command.action.as_era_record());
+        let records = next_record.zip(update.command.action.as_era_record());
+        let is_replaced = records.is_some_and(|(next, own)| next.replaces(own));
+        (update.command.action.is_permanent() && !is_replaced).then_some(update)
+    })
+}
+
 /// Returns true if `updates` start with the permanent changes of `prefix`. Two true lists can differ in
 /// the other commands, where those cancel each other.
 fn starts_with_changes(updates: &[ClusterUpdate], prefix: &[ClusterUpdate]) -> bool {
-    let is_permanent = |update: &&ClusterUpdate| update.command.action.is_permanent();
-    let mut changes = updates.iter().filter(is_permanent);
-    prefix.iter().filter(is_permanent).all(|expected| {
+    let mut changes = list_permanent_changes(updates);
+    list_permanent_changes(prefix).all(|expected| {
         (changes.next())
             .is_some_and(|it| it.command.compute_digest() == expected.command.compute_digest())
     })

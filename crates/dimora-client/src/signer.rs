@@ -9,6 +9,7 @@ use dimora_types::{
     TransferId, UnsignedRequest,
 };
 
+use crate::context::ClusterContext;
 use crate::error::ClientError;
 
 const NIL_TRANSFER_ID: TransferId = TransferId([0; 16]);
@@ -65,7 +66,7 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
 /// A signer and its role in one cluster.
 #[derive(Clone)]
 pub(crate) struct Identity {
-    pub cluster_id: Digest,
+    pub context: Arc<ClusterContext>,
     pub signer: Arc<dyn Signer>,
     pub public_key: PublicKey,
     /// `None` for an observer, whose key only serves the handshake.
@@ -84,11 +85,30 @@ impl Identity {
         let request =
             UnsignedRequest::with_nonce(submitter, self.public_key, rand::random(), operation)
                 .map_err(|error| ClientError::InvalidRequest(Arc::new(error)))?;
-        let signature = self
-            .signer
-            .sign(&request.signing_digest(&self.cluster_id).0)
-            .map_err(|error| ClientError::Signer(Arc::new(error)))?;
+        let signature = self.sign_digest(&request.signing_digest(&self.context.get_era_id()))?;
         Ok(Arc::new(request.with_signature(signature)))
+    }
+
+    /// Returns the same request for the current era, or `None` unless it is signed for an earlier one.
+    pub fn sign_for_current_era(
+        &self,
+        request: &SignedRequest,
+    ) -> Result<Option<Arc<SignedRequest>>, ClientError> {
+        let cluster = self.context.cluster();
+        let mut earlier_eras = cluster.committee().eras().iter().rev().skip(1);
+        if !earlier_eras.any(|era| request.verify_signature(&era.id)) {
+            return Ok(None);
+        }
+        let signature = self.sign_digest(&request.signing_digest(cluster.era_id()))?;
+        let (sender, operation) = request.split_body();
+        let request = SignedRequest::from_parts([sender, operation].concat().into(), signature);
+        Ok(Some(Arc::new(
+            request.expect("the body is that of a valid request"),
+        )))
+    }
+
+    fn sign_digest(&self, digest: &Digest) -> Result<Signature, ClientError> {
+        (self.signer.sign(&digest.0)).map_err(|error| ClientError::Signer(Arc::new(error)))
     }
 
     /// The fresh nonce keeps an old receipt from answering the query.

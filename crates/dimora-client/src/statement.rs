@@ -4,8 +4,11 @@
 //! count never change, so they are fetched unordered, and f+1 nodes must send the same page. The
 //! reader also checks that the sequence numbers have no gap and that the balances add up.
 
+use std::sync::Arc;
+
 use dimora_types::{
-    AccountEntry, AccountState, Balance, Currency, Height, MAX_PAGE_ENTRY_COUNT, Timestamp,
+    AccountEntry, AccountState, Balance, BlockCertificate, BlockCertificateError, Currency, Height,
+    MAX_PAGE_ENTRY_COUNT, Timestamp,
 };
 
 use crate::agreement::PruningQuorum;
@@ -38,8 +41,8 @@ pub struct StatementPage {
 pub struct StatementReader {
     pub(crate) history: AccountHistory,
     account: AccountState,
-    height: Height,
-    time: Timestamp,
+    /// Of the block at which `account` was read.
+    certificate: Arc<BlockCertificate>,
     /// After the last entry that was read or skipped.
     pub(crate) position: Position,
     /// The balance after that entry, if it was read.
@@ -77,8 +80,7 @@ impl StatementReader {
         Ok(Self {
             history,
             account,
-            height: accounts.height(),
-            time: accounts.receipt.time(),
+            certificate: accounts.receipt.certificate.clone(),
             position: Position::default(),
             balance: None,
             has_closing_balance: true,
@@ -107,12 +109,12 @@ impl StatementReader {
     }
 
     pub fn height(&self) -> Height {
-        self.height
+        self.certificate.header.height
     }
 
     /// The ledger time at [`Self::height`].
     pub fn time(&self) -> Timestamp {
-        self.time
+        self.certificate.header.time
     }
 
     /// The sequence number after which the next page starts.
@@ -207,7 +209,23 @@ impl StatementReader {
             entries.append(&mut self.history.fetch_stored_entries(unread.clone()).await?);
             unread.start = self.position() + entries.len() as u64;
         }
+        self.check_era()?;
         self.accept_page(entries)
+    }
+
+    /// A resumption that has removed the statement's block uses its entries' numbers again.
+    fn check_era(&self) -> Result<(), ClientError> {
+        let cluster = self.history.client.cluster();
+        if cluster.era_id() != cluster.cluster_id()
+            && let Err(BlockCertificateError::RolledBack { .. }) =
+                self.certificate.verify(cluster.committee())
+        {
+            return Err(ClientError::RolledBack {
+                currency: self.account.currency,
+                sequence: self.account.entry_count,
+            });
+        }
+        Ok(())
     }
 
     /// Reads as many entries as one query returns. The statement must not be finished.

@@ -33,6 +33,16 @@ pub struct PreparedBlock {
 }
 
 impl PreparedBlock {
+    /// Returns that of a block without requests.
+    pub(crate) fn create_empty() -> Self {
+        Self {
+            version: RuleVersion::CURRENT,
+            items: Vec::new(),
+            keys: Vec::new(),
+            permanent_keys: Vec::new(),
+        }
+    }
+
     pub fn new(block: &Block) -> Self {
         Self::with_rules(block, block.rule_version())
     }

@@ -95,6 +95,11 @@ impl Context {
         self.current_nodes.send_if_modified(|current| {
             let own_key = current.nodes()[self.node.index()].public_key;
             let (known, directory) = (self.updates.borrow(), self.directory.read());
+            if known.cluster.era_id() != current.era_id() {
+                let era = known.cluster.committee().era().record.era;
+                result = Err(NodeError::EraEnded(era));
+                return false;
+            }
             let merged = merge_nodes(&known.cluster, &directory, self.node, &own_key);
             let Ok(cluster) = merged.map_err(|error| result = Err(error)) else {
                 return false;

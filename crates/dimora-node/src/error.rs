@@ -36,6 +36,10 @@ pub enum NodeError {
          or copy their `accept_updates` into node.toml"
     )]
     UnprovenKey,
+    #[error(
+        "the operators have resumed the ledger in era {0}; run `dimora resume install` with its record"
+    )]
+    EraEnded(u32),
     #[error("thread `{0}` panicked")]
     Panicked(&'static str),
     #[error("cannot start a thread or a signal handler: {0}")]

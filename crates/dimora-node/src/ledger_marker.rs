@@ -1,4 +1,4 @@
-//! Remembers outside the data directory that this node has executed a block of its cluster.
+//! Remembers outside the data directory that this node has executed a block of its era.
 //!
 //! An empty directory, as after a failed mount, looks like that of a new node. With the marker the node
 //! reports lost data instead of asking for a founding, which the operators might sign by mistake.
@@ -12,24 +12,24 @@ use dimora_types::{Digest, RecoveredState};
 
 use crate::config::NodeConfig;
 
-/// A file that holds the cluster id as text.
+/// A file that holds the era id as text.
 pub struct LedgerMarker {
     path: PathBuf,
-    cluster_id: Digest,
+    era_id: Digest,
 }
 
 impl LedgerMarker {
     pub fn new(config: &NodeConfig) -> Option<Self> {
         Some(Self {
             path: config.ledger_marker_path.clone()?,
-            cluster_id: *config.cluster.cluster_id(),
+            era_id: *config.cluster.era_id(),
         })
     }
 
     /// A marker that cannot be read or parsed counts as set, since only an executed block creates one.
-    fn is_set(&self) -> bool {
+    pub fn is_set(&self) -> bool {
         match fs::read_to_string(&self.path) {
-            Ok(text) => !(text.trim().parse::<Digest>()).is_ok_and(|id| id != self.cluster_id),
+            Ok(text) => !(text.trim().parse::<Digest>()).is_ok_and(|id| id != self.era_id),
             Err(error) => error.kind() != io::ErrorKind::NotFound,
         }
     }
@@ -42,7 +42,7 @@ impl LedgerMarker {
     /// A failure only warns, since the configuration may be on a read-only file system.
     pub fn write_file(self) {
         if !self.is_set()
-            && let Err(error) = write_durably(&self.path, &format!("{}\n", self.cluster_id))
+            && let Err(error) = write_durably(&self.path, &format!("{}\n", self.era_id))
         {
             tracing::warn!(
                 path = %self.path.display(),

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_consensus::{Input, Replica, ReplicaOptions};
-use dimora_storage::{FileDisk, Owner, Retention, StorageError, Store};
+use dimora_consensus::{Input, Replica, ReplicaOptions, list_journal_writers};
+use dimora_storage::{FileDisk, InstalledEra, Owner, Retention, StorageError, Store};
 use dimora_transport::{Acceptor, Dialer};
 use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
@@ -19,7 +19,6 @@ use crate::context::{Context, merge_nodes};
 use crate::error::NodeError;
 use crate::founding::FoundingGate;
 use crate::hooks::Hooks;
-use crate::journal_writers::list_journal_writers;
 use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
@@ -41,8 +40,8 @@ pub struct Node {
 
 impl Node {
     /// Recovers the data directory, which blocks, and starts serving.
-    pub fn start(config: NodeConfig, hooks: Hooks) -> Result<Self, NodeError> {
-        let (cluster, node) = (config.cluster.clone(), config.node);
+    pub fn start(mut config: NodeConfig, hooks: Hooks) -> Result<Self, NodeError> {
+        let node = config.node;
         let disk = lock_directory(&config.data_directory)?;
         let disk = (hooks.wrap_disk)(Arc::new(disk));
         let socket = BoundSocket::bind(&config.listen_address)?;
@@ -66,7 +65,11 @@ impl Node {
             key: config.key.clone(),
             list_journal_writers,
         });
-        let updated = load_updates(&cluster, &config.data_directory);
+        let updated = load_updates(&config.cluster, &config.data_directory);
+        if updated.era_id() != config.cluster.era_id() {
+            config.cluster = Arc::new(updated.clone());
+        }
+        let cluster = config.cluster.clone();
         // A key that is known to be replaced must not sign the directory's identity.
         let public_key = config.key.public_key();
         if let Err(error @ NodeError::KeyReplaced(_)) =
@@ -74,7 +77,7 @@ impl Node {
         {
             return Err(error);
         }
-        let mut store = Store::open(disk, &updated, storage).map_err(|cause| {
+        let mut store = Store::open(disk.clone(), &updated, storage).map_err(|cause| {
             if let StorageError::UnlistedKey(members) = &cause
                 && let Err(error) = merge_nodes(&updated, members, node, &public_key)
             {
@@ -103,6 +106,10 @@ impl Node {
             store.recovered.is_damaged = true;
         }
 
+        // A node that has run in the era may have installed it again since, and so lost its votes.
+        let is_era_founder = InstalledEra::read(disk, &cluster)?.is_founder
+            && !ledger_marker.as_ref().is_some_and(LedgerMarker::is_set);
+
         let directory = store.executor.ledger().directory().clone();
         let retention_rule = store.executor.ledger().get_retention_rule();
         let current_nodes = merge_nodes(&updated, &directory, node, &public_key)?;
@@ -117,7 +124,7 @@ impl Node {
         };
         let replica = Replica::new(options, store.recovered, clock.read());
         let core = (hooks.wrap_core)(replica.map_err(NodeError::Journal)?);
-        if core.is_awaiting_founding() {
+        if core.is_awaiting_founding() && !is_era_founder {
             tracing::info!(
                 "this node has never voted, so it waits for f+1 nodes that have the ledger; only \
                  for a new cluster, the operators run `dimora cluster found`"
@@ -150,6 +157,10 @@ impl Node {
             founding: FoundingGate::new(core.is_awaiting_founding()),
             core_events,
         });
+
+        if is_era_founder {
+            context.send_input(Input::FoundingAuthorized);
+        }
 
         let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));
@@ -201,13 +212,14 @@ impl Node {
         )?;
 
         let signer = Arc::new(config.key.clone());
-        let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector);
+        let dialer = Dialer::new(*cluster.cluster_id(), signer.clone(), hooks.connector)
+            .with_era(*cluster.era_id());
         outbound.spawn_senders(&dialer, &link_threads);
         let updates = UpdateService::new(&context, &config, store.reader.clone(), dialer.clone());
         threads.spawn_runtime("updates", Duration::ZERO, updates.run())?;
         let listener = Listener {
             context: context.clone(),
-            acceptor: Acceptor::new(*cluster.cluster_id(), signer),
+            acceptor: Acceptor::new(*cluster.cluster_id(), signer).with_era(*cluster.era_id()),
             client_queue: Default::default(),
             peers: inbound,
             link_threads,

@@ -42,6 +42,20 @@ pub enum StorageError {
     NonConsecutiveBlock { height: Height, last_height: Height },
     #[error("block {0} is not in the log")]
     MissingBlock(Height),
+    #[error(
+        "the data directory has installed era {directory_era}, and the cluster file is in era {cluster_era}; start the node with the cluster file that `dimora resume start` has written"
+    )]
+    LaterEra {
+        directory_era: u32,
+        cluster_era: u32,
+    },
+    #[error(
+        "the data directory is from era {directory_era}, and the ledger has been resumed in era {cluster_era}; run `dimora resume install` with the record of that era"
+    )]
+    EarlierEra {
+        directory_era: u32,
+        cluster_era: u32,
+    },
     #[error("the permanent log lacks a record of a day's close")]
     MissingClose,
     #[error(

@@ -16,15 +16,15 @@ use crate::error::{IoContext, Result, StorageError, is_media_error, tolerate_dam
 use crate::journal::Journal;
 use crate::layout::{
     CHECKPOINT_NAME, COPY_SUFFIX, DAMAGED_SUFFIX, IDENTITY_NAME, JOURNAL_NAME, MANIFEST_NAME,
-    SEGMENT_NAMES, is_store_file,
+    SEGMENT_NAMES, is_kept_by_restore, is_store_file,
 };
 use crate::owner::Owner;
 use crate::staging::is_uncommitted;
 
 const MAX_IDENTITY_BYTES: u64 = 512;
 
-/// Files that say nothing about a directory's use. The node keeps the last one beside the store.
-const HARMLESS_PREFIXES: [&str; 4] = [".", IDENTITY_NAME, "backup-", "cluster-updates"];
+/// Files that say nothing about a directory's use.
+const HARMLESS_PREFIXES: [&str; 3] = [".", IDENTITY_NAME, "backup-"];
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Purpose {
@@ -208,7 +208,9 @@ fn check_unused(names: &[String]) -> Result<()> {
         return Err(StorageError::InterruptedRestore);
     }
     let is_harmless = |name: &&String| {
-        name.ends_with(DAMAGED_SUFFIX) || HARMLESS_PREFIXES.iter().any(|it| name.starts_with(it))
+        name.ends_with(DAMAGED_SUFFIX)
+            || is_kept_by_restore(name)
+            || HARMLESS_PREFIXES.iter().any(|it| name.starts_with(it))
     };
     let other_name = names.iter().find(|name| !is_harmless(name));
     other_name.map_or(Ok(()), |name| Err(StorageError::ForeignFile(name.clone())))
@@ -251,6 +253,20 @@ fn is_proved(
         }
     }
     Ok(identity.creation_id.is_some() && identity.creation_id == read_creation_id(directory)?)
+}
+
+/// Returns the node that has signed the directory's identity under any of its keys.
+pub(crate) fn read_proven_node(
+    directory: &DataDirectory,
+    cluster: &ClusterFile,
+) -> Result<Option<NodeId>> {
+    let claim = read_identity(directory, Purpose::Data, None)?.and_then(|it| it.claim);
+    let is_signed = |claim: &Claim| {
+        let digest = compute_claim_digest(cluster, claim.node, Purpose::Data);
+        let committee = cluster.committee().with_all_keys();
+        (committee.get_accepted_keys(claim.node)).any(|key| key.verify(&digest, &claim.signature))
+    };
+    Ok(claim.filter(is_signed).map(|claim| claim.node))
 }
 
 /// Gives `target` the claim of `source`, if that has one, so that no other node takes its votes.

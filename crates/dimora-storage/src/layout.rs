@@ -30,6 +30,7 @@ pub(crate) const SPARE_NAME: &str = "journal.spare";
 /// The name of the old journal while it swaps names with the spare file.
 pub(crate) const PREVIOUS_NAME: &str = "journal.previous";
 pub(crate) const IDENTITY_NAME: &str = "identity";
+pub(crate) const ERA_NAME: &str = "current-era";
 pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
 pub(crate) const HISTORY_NAME: &str = "history";
 pub(crate) const ARCHIVE_LIST_NAME: &str = "archive-list";
@@ -112,6 +113,7 @@ pub(crate) enum FileKind {
     Table,
     Journal,
     Identity,
+    Era,
     Checkpoint,
     Pages(IdLogKind),
     IdRun(IdLogKind),
@@ -128,11 +130,12 @@ pub(crate) enum FileKind {
     Scratch,
 }
 
-const FIXED_NAMES: [(&str, FileKind); 16] = [
+const FIXED_NAMES: [(&str, FileKind); 17] = [
     (JOURNAL_NAME, FileKind::Journal),
     (SPARE_NAME, FileKind::Journal),
     (PREVIOUS_NAME, FileKind::Journal),
     (IDENTITY_NAME, FileKind::Identity),
+    (ERA_NAME, FileKind::Era),
     (CHECKPOINT_NAME, FileKind::Checkpoint),
     (HISTORY_NAME, FileKind::History),
     (ARCHIVE_LIST_NAME, FileKind::ArchiveList),
@@ -195,10 +198,16 @@ pub(crate) fn is_derived(name: &str) -> bool {
 /// Returns true for the files that hold a ledger, its state or its votes.
 pub(crate) fn is_store_file(name: &str) -> bool {
     match FileKind::parse_name(name) {
-        Some(kind) => !matches!(kind, FileKind::Identity | FileKind::Scratch),
+        Some(kind) => !matches!(kind, FileKind::Identity | FileKind::Era | FileKind::Scratch),
         // A renamed journal still holds votes.
         None => name.starts_with(JOURNAL_NAME) && !name.ends_with(DAMAGED_SUFFIX),
     }
+}
+
+/// Returns true for the files that belong to the node and not to its ledger, which a restore's target may
+/// have. The node keeps `cluster-updates` beside the store.
+pub fn is_kept_by_restore(name: &str) -> bool {
+    name.starts_with(ERA_NAME) || name.starts_with("cluster-updates")
 }
 
 /// Returns true for a name that the store writes, or its temporary form. No cleanup removes another.

@@ -10,6 +10,7 @@ mod commit;
 mod copy;
 mod directory;
 mod disk;
+mod era;
 mod error;
 mod executed_block;
 mod executor;
@@ -32,6 +33,7 @@ mod recovery;
 mod staging;
 mod state;
 mod store;
+mod surviving_copy;
 pub mod testing;
 mod unconfirmed;
 mod verify;
@@ -39,17 +41,19 @@ mod worker;
 mod writer;
 
 pub use backup::{
-    BackupOptions, BackupReport, BackupScope, Completeness, RestoreOptions, RestoreReport,
-    create_backup, record_backup_time, restore_backup,
+    BackupOptions, BackupReport, BackupScope, Completeness, DeferredWork, RestoreOptions,
+    RestoreReport, create_backup, record_backup_time, restore_backup,
 };
 pub use copy::{CopyScope, LedgerCopy};
 pub use dimora_ledger::Deferred;
 pub use dimora_ledger::ID_PAGE_BYTES;
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
+pub use era::InstalledEra;
 pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
 pub use file_monitor::FileMonitor;
+pub use layout::is_kept_by_restore;
 pub use maintenance::{
     Archiver, DamagedPages, Maintenance, PageRepair, PageSource, RepairError, RepairSource,
     Retention, ScrubStep,
@@ -60,6 +64,7 @@ pub use owner::Owner;
 pub use reader::{HistoryPage, Reader};
 pub use state::{BlockPreparer, Preparation};
 pub use store::Store;
+pub use surviving_copy::SurvivingCopy;
 pub use verify::{
     LedgerReport, VerifyError, VerifyOptions, verify_ledger, verify_ledger_directory,
 };

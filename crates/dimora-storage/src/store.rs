@@ -8,6 +8,7 @@ use dimora_types::{ClusterFile, RecoveredState};
 use crate::backup::restore_in_place;
 use crate::directory::DataDirectory;
 use crate::disk::{Disk, FileDisk, RetryingDisk, TimeoutDisk};
+use crate::era::enter_era;
 use crate::error::{IoContext, Result, StorageError};
 use crate::executor::Executor;
 use crate::headers::HeaderStore;
@@ -46,6 +47,9 @@ impl Store {
         let archive_disk = start_archive_threads(&mut options)?;
         let directory = DataDirectory::new(add_retries(disk), *cluster.cluster_id(), options.seed);
         claim_directories(&directory, cluster, &options)?;
+        if options.owner.is_some() {
+            enter_era(&directory, cluster)?;
+        }
         let directory = directory.with_restoration();
         let mut log = LogReader::open(directory.clone(), options.archive.clone())?;
         log.exclude_unchecked_segments()?;

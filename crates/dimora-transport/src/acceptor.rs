@@ -20,6 +20,7 @@ use crate::tls::{HandshakeSigner, PEER_PROTOCOL, build_server_config, parse_key}
 #[derive(Clone)]
 pub struct Acceptor {
     cluster_id: Digest,
+    era_id: Digest,
     tls: Arc<ServerConfig>,
 }
 
@@ -27,8 +28,14 @@ impl Acceptor {
     pub fn new(cluster_id: Digest, signer: Arc<dyn HandshakeSigner>) -> Self {
         Self {
             cluster_id,
+            era_id: cluster_id,
             tls: build_server_config(signer),
         }
+    }
+
+    /// Accepts only peers that are in the era with this id.
+    pub fn with_era(self, era_id: Digest) -> Self {
+        Self { era_id, ..self }
     }
 
     /// Authenticates the dialer, and refuses it if its cluster or wire versions do not match. The
@@ -77,8 +84,9 @@ impl Acceptor {
 
     fn check_hello(&self, hello: &Hello) -> HelloResponse {
         let version = VersionRange::get_supported(hello.channel).negotiate(hello.versions)?;
-        if hello.cluster_id != self.cluster_id {
-            let (offered, expected) = (hello.cluster_id, self.cluster_id);
+        let expected = hello.channel.select_id(self.cluster_id, self.era_id);
+        if hello.cluster_id != expected {
+            let offered = hello.cluster_id;
             return Err(Refusal::WrongCluster { offered, expected });
         }
         Ok(version)

@@ -26,6 +26,7 @@ pub struct Endpoint {
 #[derive(Clone)]
 pub struct Dialer {
     cluster_id: Digest,
+    era_id: Digest,
     signer: Arc<dyn HandshakeSigner>,
     connector: Arc<dyn Connector>,
     versions: Option<VersionRange>,
@@ -41,11 +42,17 @@ impl Dialer {
     ) -> Self {
         Self {
             cluster_id,
+            era_id: cluster_id,
             signer,
             connector,
             versions: None,
             has_peer_priority: false,
         }
+    }
+
+    /// Links only with peers that are in the era with this id.
+    pub fn with_era(self, era_id: Digest) -> Self {
+        Self { era_id, ..self }
     }
 
     /// Offers `versions` instead of [`VersionRange::get_supported`].
@@ -137,7 +144,7 @@ impl Dialer {
             .unwrap_or(VersionRange::get_supported(channel));
         let hello = Hello {
             versions,
-            cluster_id: self.cluster_id,
+            cluster_id: channel.select_id(self.cluster_id, self.era_id),
             channel,
         };
         connection.writer.write_message(&hello).await?;

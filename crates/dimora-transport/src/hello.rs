@@ -21,6 +21,16 @@ pub enum Channel {
     Client,
 }
 
+impl Channel {
+    /// Returns the id for [`Hello::cluster_id`].
+    pub(crate) fn select_id(self, cluster_id: Digest, era_id: Digest) -> Digest {
+        match self {
+            Self::Control | Self::Bulk => era_id,
+            Self::Client => cluster_id,
+        }
+    }
+}
+
 /// An inclusive range of wire versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VersionRange {
@@ -72,6 +82,8 @@ impl fmt::Display for VersionRange {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
     pub versions: VersionRange,
+    /// The cluster id on [`Channel::Client`]. Between peers it is the era id, so that the claims of a node
+    /// which has missed a resumption do not add to those of the f hostile nodes.
     pub cluster_id: Digest,
     pub channel: Channel,
 }

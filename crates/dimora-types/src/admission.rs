@@ -54,10 +54,16 @@ pub fn admit_batch(
     Ok(Arc::new(Signed::from_parts(lane, content, signature)))
 }
 
-/// Checks that `proposal` is the master's and carries its primary's signature. A revoked key passes,
-/// so this never shows that the proposal was committed.
+/// Checks that `proposal` is the master's and carries its primary's signature, and that no era has rolled it
+/// back. A revoked key passes, so this never shows that the proposal was committed.
 pub fn admit_proposal(committee: &Committee, proposal: &SignedProposal) -> Result<(), ChainError> {
-    if proposal.instance.is_master() && proposal.is_authentic(&committee.with_all_keys()) {
+    let signers = committee.at_height(proposal.height());
+    let era_index = signers.eras().len() - 1;
+    let rollback = committee.find_rollback(era_index, proposal.height(), &proposal.digest());
+    if proposal.instance.is_master()
+        && rollback.is_none()
+        && proposal.is_authentic(&signers.with_all_keys())
+    {
         Ok(())
     } else {
         Err(ChainError::ForgedProposal)

@@ -185,6 +185,14 @@ pub enum BlockCertificateError {
         "the certificate of block {height} needs a key of node {node} from an update without a receipt"
     )]
     UnprovenKey { height: Height, node: NodeId },
+    #[error(
+        "block {height} was rolled back: era {era} resumed the ledger after block {base_height}"
+    )]
+    RolledBack {
+        height: Height,
+        era: u32,
+        base_height: Height,
+    },
 }
 
 impl ReplySignature {
@@ -198,7 +206,34 @@ impl ReplySignature {
 impl BlockCertificate {
     /// Checks that f+1 nodes have signed under keys that are not revoked, whatever the height (T2).
     /// A further reply under a revoked or an unproven key is ignored.
+    /// Replies of an earlier era count only if the later eras have kept the block.
     pub fn verify(&self, committee: &Committee) -> Result<(), BlockCertificateError> {
+        let (height, digest) = (self.header.height, &self.header.chain_hash);
+        let is_signed_in = |index: &usize| {
+            let message = self
+                .header
+                .compute_signing_digest(&committee.eras()[*index].id);
+            (self.replies.first()).is_some_and(|it| it.verify(&message, &committee.with_all_keys()))
+        };
+        let result = self.verify_in_era(committee);
+        if let Err(BlockCertificateError::InvalidSignature { .. }) = result
+            && let Some(index) = (0..committee.eras().len() - 1).rfind(is_signed_in)
+        {
+            let earlier = committee.at_era(index);
+            let Some(era) = committee.find_rollback(index, height, digest) else {
+                return self.verify_in_era(&earlier);
+            };
+            self.verify_in_era(&earlier.with_all_keys())?;
+            return Err(BlockCertificateError::RolledBack {
+                height,
+                era: era.record.era,
+                base_height: era.record.base_height(),
+            });
+        }
+        result
+    }
+
+    fn verify_in_era(&self, committee: &Committee) -> Result<(), BlockCertificateError> {
         let (height, required) = (self.header.height, committee.weak_quorum());
         if !has_distinct_signers(self.replies.iter().map(|reply| reply.node), required) {
             return Err(BlockCertificateError::TooFewReplies { height, required });

@@ -61,6 +61,12 @@ pub enum UpdateError {
     TooFewReplies(usize),
     #[error("its receipt has an invalid signature of node {0}")]
     InvalidReply(NodeId),
+    #[error("its era record is invalid: {0}")]
+    InvalidEra(&'static str),
+    #[error(
+        "fewer than {0} nodes with unchanged keys have confirmed its era; get the new cluster file from the operators"
+    )]
+    TooFewKnownSigners(usize),
 }
 
 /// A command that the ledger has executed with success.

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use crate::era::Era;
 use crate::hash::Digest;
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, View};
 use crate::keys::{KeyError, PublicKey};
@@ -23,7 +25,8 @@ pub enum CommitteeError {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
-    cluster_id: Digest,
+    /// From era 0, whose id is the cluster id, to the one in which signatures are checked.
+    pub(crate) eras: Vec<Arc<Era>>,
     keys: Vec<PublicKey>,
     former_keys: Vec<FormerKey>,
     /// The keys that only updates without receipts name. They prove nothing.
@@ -58,9 +61,10 @@ impl Committee {
             regions.push(first_index.map_or(node, |index| NodeId(index as u8)));
         }
         ranks.sort();
+        let keys: Vec<_> = nodes.iter().map(|(key, _)| *key).collect();
         Ok(Self {
-            cluster_id,
-            keys: nodes.iter().map(|(key, _)| *key).collect(),
+            eras: vec![Era::create_first(cluster_id, keys.clone()).into()],
+            keys,
             former_keys: Vec::new(),
             unproven_keys: Vec::new(),
             succession: ranks.into_iter().map(|(_, node)| node).collect(),
@@ -68,13 +72,9 @@ impl Committee {
         })
     }
 
+    /// Names the ledger in every era. Signatures cover [`Self::era_id`].
     pub fn cluster_id(&self) -> &Digest {
-        &self.cluster_id
-    }
-
-    /// What every signature covers.
-    pub fn era_id(&self) -> &Digest {
-        &self.cluster_id
+        &self.eras[0].id
     }
 
     pub fn node_count(&self) -> usize {
@@ -230,9 +230,14 @@ impl Committee {
     /// Returns the committee for the evidence of `view`. After [`Self::without_revoked_keys`] it
     /// accepts no revoked key, not even one that is still listed as current.
     pub fn at_view(&self, view: View) -> Cow<'_, Self> {
-        self.accept_revoked_keys(|key, revocation| {
+        let mut committee = self.accept_revoked_keys(|key, revocation| {
             view <= revocation.last_view && !self.keys.contains(key)
-        })
+        });
+        let era_count = self.find_era_index(|record| record.first_view <= view) + 1;
+        if era_count < self.eras.len() {
+            committee.to_mut().eras.truncate(era_count);
+        }
+        committee
     }
 
     /// Returns the committee for a message whose digest is already known to be genuine.

@@ -136,6 +136,37 @@ impl NodeTable {
         Ok(())
     }
 
+    /// Gives the nodes `keys`, and revokes every other key at once. No revocation reaches beyond
+    /// `revocation`, because the new era uses the later heights and views again.
+    pub(crate) fn start_era(
+        &mut self,
+        keys: &[PublicKey],
+        revocation: Revocation,
+    ) -> Result<(), AdminError> {
+        let pairs = self.entries.iter().zip(keys);
+        let change_count = pairs.filter(|(entry, key)| entry.key != **key).count();
+        if self.former_keys.len() + change_count > MAX_FORMER_KEY_COUNT {
+            return Err(AdminError::TooManyKeyChanges);
+        }
+        for ((node, entry), new_key) in (0..).map(NodeId).zip(&mut self.entries).zip(keys) {
+            let key = std::mem::replace(&mut entry.key, *new_key);
+            if key != *new_key {
+                self.former_keys.push(FormerKey {
+                    node,
+                    key,
+                    revocation: None,
+                });
+            }
+        }
+        for former in &mut self.former_keys {
+            let bounds = former.revocation.get_or_insert(revocation);
+            bounds.last_height = bounds.last_height.min(revocation.last_height);
+            bounds.last_view = bounds.last_view.min(revocation.last_view);
+        }
+        self.revision += 1;
+        Ok(())
+    }
+
     /// Refuses an address at which nobody can reach `node`.
     pub(crate) fn check_address(&self, node: NodeId, address: &Label) -> Result<(), AdminError> {
         if !is_dialable(address.as_str()) {

@@ -95,7 +95,8 @@ impl ReceiptFile {
         if actual != expected {
             return Err(ReceiptFileError::WrongCluster { actual, expected });
         }
-        if !self.request.verify_signature(&expected) {
+        let mut eras = cluster.committee().eras().iter();
+        if !eras.any(|era| self.request.verify_signature(&era.id)) {
             return Err(ReceiptFileError::InvalidRequestSignature);
         }
         let proof = OutcomeProof {
@@ -119,6 +120,15 @@ impl ReceiptFile {
 }
 
 impl ReceiptFileError {
+    /// Returns true for a genuine receipt of a block that a resumption has removed.
+    pub fn is_rolled_back(&self) -> bool {
+        use BlockCertificateError::RolledBack;
+        matches!(
+            self,
+            Self::Receipt(ReceiptError::Certificate(RolledBack { .. }))
+        )
+    }
+
     /// Returns true if the only fault is a signature under a key that has been revoked.
     pub fn is_revoked_key(&self) -> bool {
         use BlockCertificateError::RevokedKey;

@@ -17,6 +17,7 @@ mod node;
 mod options;
 mod output;
 mod receipt;
+mod resume;
 mod retention;
 mod signals;
 mod statement;
@@ -104,6 +105,9 @@ enum Command {
     /// Back up and restore a node's ledger
     #[command(subcommand, after_help = backup::CREATE_EXAMPLE)]
     Backup(backup::Command),
+    /// Resume the ledger after the loss of more than f disks
+    #[command(subcommand, after_help = resume::PLAN_EXAMPLE)]
+    Resume(resume::Command),
 }
 
 impl Command {
@@ -121,6 +125,7 @@ impl Command {
             Self::Admin(command) => command.run(output).await,
             Self::Ledger(command) => command.run(output).await,
             Self::Keygen(command) => command.run(output),
+            Self::Resume(command) => command.run(output),
             Self::Cluster(command) => command.run(output).await,
             Self::Founding(command) => command.run(output).await,
             Self::Node(command) => command.run(output).await,

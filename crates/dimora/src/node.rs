@@ -150,7 +150,9 @@ fn convert_node_error(error: NodeError) -> anyhow::Error {
         | NodeError::Open { .. }
         | NodeError::DataDirectory { .. } => error.into(),
         // A restart cannot succeed, so the systemd unit does not attempt one after this status.
-        NodeError::KeyReplaced(_) | NodeError::Halted(_) => ExitStatus::Rejected.into_error(error),
+        NodeError::KeyReplaced(_) | NodeError::EraEnded(_) | NodeError::Halted(_) => {
+            ExitStatus::Rejected.into_error(error)
+        }
         _ => ExitStatus::Unknown.into_error(error),
     }
 }

@@ -133,6 +133,10 @@ fn classify_error(error: &anyhow::Error) -> (&'static str, &'static str) {
             "unproven_key",
             " (unproven_key); it needs `dimora cluster update` or `--accept-updates`",
         ),
+        Some(error) if error.is_rolled_back() => (
+            "rolled_back",
+            " (rolled_back); send its transfers again under the same ids",
+        ),
         None if error.is::<UnconfirmedEvidence>() => ("revoked_key", " (revoked_key)"),
         Some(ReceiptFileError::Receipt(ReceiptError::Certificate(_))) => (
             "invalid",

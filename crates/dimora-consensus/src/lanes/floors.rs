@@ -11,8 +11,9 @@ impl Lanes {
     /// `locked_cut` is that of the master's highest lock, which covers every cut that this node can
     /// have known to be committed. No ack is more than the uncommitted limit above such a cut.
     pub fn derive_floors(&mut self, env: &Environment, locked_cut: Option<&Cut>) {
+        let locked_cut = locked_cut.unwrap_or(&env.committee.era().record.base_cut);
         for (owner, lane) in env.committee.nodes().zip(&mut self.lanes) {
-            let locked_height = locked_cut.map_or(0, |cut| cut.0[owner.index()].height);
+            let locked_height = locked_cut.0[owner.index()].height;
             lane.ack_floor = if owner == env.node {
                 get_own_floor(locked_height)
             } else {

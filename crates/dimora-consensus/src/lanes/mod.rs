@@ -66,6 +66,10 @@ impl Lanes {
             };
             let mut lane = Lane::new(id, node_count, *tip, get_ack(binding), &env.config);
             lane.withhold_ack(get_ack(shown));
+            // 2f+1 nodes have signed the base of the era.
+            if *tip == env.committee.era().record.base_cut.0[id.index()] {
+                lane.confirm_root(*tip);
+            }
             lane
         });
         Self {

@@ -123,10 +123,12 @@ impl<S: LedgerStore> Execution<'_, S> {
 
     /// The cluster file's updates differ between nodes, so the keys must come from the ledger.
     fn build_committee(&self) -> Committee {
-        self.ledger
+        (self
+            .ledger
             .cluster
             .committee()
-            .with_keys(self.ledger.directory().nodes())
+            .at_height(self.ledger.height))
+        .with_keys(self.ledger.directory().nodes())
     }
 }
 

@@ -135,7 +135,10 @@ impl UpdateLog {
         for command in commands.filter(|it| it.sequence <= executed_sequence) {
             if command.sequence > self.compared_sequence {
                 self.compared_sequence = command.sequence;
-                if !self.is_awaited(command) {
+                let record = command.action.as_era_record();
+                let is_superseded =
+                    record.is_some_and(|it| self.cluster.committee().is_superseded(it));
+                if !self.is_awaited(command) && !is_superseded {
                     self.conflicting_sequence.get_or_insert(command.sequence);
                 }
             }

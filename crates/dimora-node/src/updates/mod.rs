@@ -27,7 +27,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-pub use self::file::load_updates;
+pub use self::file::{load_updates, store_updates};
 pub use self::inbox::CommandInbox;
 use self::inbox::list_commands;
 use self::log::UpdateLog;
@@ -115,7 +115,7 @@ impl UpdateService {
         })
     }
 
-    /// Returns only if a proven update replaces this node's own key.
+    /// Returns only if a proven update replaces this node's own key, or starts another era.
     pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().follow_ledger());
@@ -286,7 +286,7 @@ impl UpdateService {
                 .last_sequence();
         if is_extended {
             tracing::info!(sequence, "the cluster file has a new update");
-            if let Err(error) = file::store_updates(cluster, &self.data_directory) {
+            if let Err(error) = store_updates(cluster, &self.data_directory) {
                 tracing::warn!(%error, "cannot store the cluster file's updates");
             }
         }

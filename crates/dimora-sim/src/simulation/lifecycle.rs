@@ -291,7 +291,8 @@ impl Simulation {
             service: None,
         });
         self.start_service(index);
-        if self.config.is_founding_automatic && self.history.height() == 0 {
+        let base_height = self.committee.era().record.base_height();
+        if self.config.is_founding_automatic && self.history.height() == base_height {
             self.deliver_input(index, Input::FoundingAuthorized);
         }
         if first_height > 1 {

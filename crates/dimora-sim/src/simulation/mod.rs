@@ -8,6 +8,7 @@ mod audit;
 mod backups;
 mod clients;
 mod driver;
+mod eras;
 mod events;
 mod faults;
 mod host;

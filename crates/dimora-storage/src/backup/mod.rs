@@ -17,4 +17,4 @@ pub use manifest::Completeness;
 pub(crate) use manifest::{Manifest, check_completeness, is_original_backup};
 pub use options::{BackupOptions, BackupScope};
 pub(crate) use restore::restore_in_place;
-pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+pub use restore::{DeferredWork, RestoreOptions, RestoreReport, restore_backup};

@@ -12,6 +12,7 @@ use super::RestoreOptions;
 use super::options::check_cancellation;
 use crate::commit::Sequences;
 use crate::directory::DataDirectory;
+use crate::era::copy_era;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::headers::HeaderStore;
 use crate::identity::copy_identity;
@@ -102,6 +103,7 @@ impl PreviousDirectory {
         target.write_value(LOG_DAMAGE_MARKER_NAME, &appender.last_height())?;
         target.copy_file_as(&self.journal.file, JOURNAL_NAME)?;
         copy_identity(&self.log.directory, target)?;
+        copy_era(&self.log.directory, target)?;
         Ok(block_count)
     }
 }

@@ -23,7 +23,8 @@ use crate::executor::Executor;
 use crate::headers::HeaderStore;
 use crate::identity::{Purpose, write_identity};
 use crate::layout::{
-    DAMAGE_MARKER_NAME, IDENTITY_NAME, JOURNAL_NAME, MANIFEST_NAME, SEGMENT_NAMES, is_store_file,
+    DAMAGE_MARKER_NAME, IDENTITY_NAME, JOURNAL_NAME, MANIFEST_NAME, SEGMENT_NAMES,
+    is_kept_by_restore, is_store_file,
 };
 use crate::log::{LogAppender, LogReader};
 use crate::options::StoreOptions;
@@ -32,12 +33,25 @@ use crate::staging::{RetiredFiles, Staging, finish_commit, is_uncommitted, open_
 use crate::state::{StateSource, StoredHistory, StoredState, import_history};
 use crate::verify::{BlockGroups, VerifyError, find_certificate, install_checkpoint, open_log};
 
+/// Each step shortens the restore, and the node serves no earlier entry until it has caught up on it. So only
+/// a resumption uses them (`journal/resumption.md`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeferredWork {
+    None,
+    /// The account history, if the copy starts at block 1. Checking it reads the log once per account.
+    History,
+    /// That and the blocks before the checkpoint's segment, which the node fetches from its peers.
+    OldBlocks,
+}
+
 #[derive(Clone)]
 pub struct RestoreOptions<'a> {
     pub store: StoreOptions,
     /// Executes from block 1 if the copy starts there, and checks the banks' signatures. Otherwise
     /// the restore relies on the certificate for both.
     pub checks_every_block: bool,
+    /// What a restore from the copy's checkpoint leaves to the node's background work.
+    pub deferred: DeferredWork,
     /// Asks the nodes for a certificate of a block. It is called only if the copy's do not suffice.
     pub fetch_certificate: &'a dyn Fn(Height) -> Option<BlockCertificate>,
     pub report_height: &'a dyn Fn(Height),
@@ -53,6 +67,7 @@ impl Default for RestoreOptions<'_> {
         Self {
             store: StoreOptions::default(),
             checks_every_block: true,
+            deferred: DeferredWork::None,
             fetch_certificate: &|_| None,
             report_height: &|_| {},
             previous: None,
@@ -91,7 +106,7 @@ pub fn restore_backup(
     // The refusal below must mean that an earlier run has finished.
     finish_commit(&target)?;
     let mut names = target.list_files()?;
-    names.retain(|name| !is_uncommitted(name));
+    names.retain(|name| !is_uncommitted(name) && !is_kept_by_restore(name));
     if let Some(name) = names.pop() {
         return Err(StorageError::NonEmptyTarget(name).into());
     }
@@ -148,17 +163,31 @@ fn build_directory(
     let log = LogReader::open(source.clone(), None)?;
     // No hash chain ties the source's segments before a gap to a certificate.
     let mut dropped_heights = log.exclude_segments_before_archived()?;
-    let first_height = log.get_first_height();
+    let mut first_height = log.get_first_height();
     if let Some(previous) = previous.as_ref().filter(|_| dropped_heights.is_empty()) {
         dropped_heights = previous.list_unarchived_segments(first_height);
     }
     if !dropped_heights.is_empty() {
         return Err(StorageError::UnarchivedSegments(dropped_heights).into());
     }
+    let has_first_block = first_height == 1;
     let mut state = match StoredState::read(source, cluster) {
         _ if first_height == 1 && options.checks_every_block => None,
         result => result?,
     };
+    let mut omitted_bytes = 0;
+    if let Some(state) = state
+        .as_ref()
+        .filter(|_| options.deferred == DeferredWork::OldBlocks)
+    {
+        // The checkpoint's own block is kept, because its certificate authenticates the state.
+        let ranges = log.list_sealed_ranges().into_iter();
+        for heights in ranges.filter(|heights| heights.end <= state.ledger.height()) {
+            omitted_bytes += source.measure_file(&SEGMENT_NAMES.format_name(heights.start))?;
+            log.forget_segment(heights.start);
+        }
+        first_height = log.get_first_height();
+    }
     open_log(&log, 0, &manifest)?;
     for heights in log.list_sealed_ranges() {
         log.scan_segment(heights.start)?.check_damage()?;
@@ -169,14 +198,23 @@ fn build_directory(
         Some(state) => state.ledger.height().max(first_height),
         None => return Err(StorageError::MissingBlock(1).into()),
     };
-    let (anchor, is_certificate_from_peers) = find_anchor(&log, cluster, required_height, options)?;
+    // Without a certificate that covers the checkpoint, the restore has to execute from block 1.
+    let desired_height = match (&state, options.deferred) {
+        (Some(state), DeferredWork::History) => state.ledger.height().max(required_height),
+        _ => required_height,
+    };
+    let (anchor, is_certificate_from_peers) = find_anchor(&log, cluster, desired_height, options)?;
     let last_height = anchor.as_ref().map_or(0, |anchor| anchor.header.height);
     if last_height < required_height {
         return Err(VerifyError::UncertifiedCheckpoint(required_height));
     }
     let carried_bytes = previous.as_ref().map(|it| it.measure_blocks(last_height));
     let required_bytes = source.measure_files(is_store_file)? + carried_bytes.unwrap_or(Ok(0))?;
-    check_space(&*target.disk, required_bytes, None)?;
+    check_space(
+        &*target.disk,
+        required_bytes.saturating_sub(omitted_bytes),
+        None,
+    )?;
     state.take_if(|state| state.ledger.height() > last_height);
     let mut report = RestoreReport {
         first_height,
@@ -191,7 +229,8 @@ fn build_directory(
     let state_source = StateSource::open(target.clone(), cluster, &options.store)?;
     if let Some(state) = &state {
         install_checkpoint(state, &log, target)?;
-        let stored = tolerate_damage(StoredHistory::read(source))?.flatten();
+        let mut stored = tolerate_damage(StoredHistory::read(source))?.flatten();
+        stored.take_if(|_| options.deferred != DeferredWork::None && has_first_block);
         let shared = &state_source.shared;
         report.forged_history_count = import_history(stored.as_ref(), &state.ledger, &log, shared)?;
     }

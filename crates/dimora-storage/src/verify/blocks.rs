@@ -114,7 +114,8 @@ impl<'a> BlockGroups<'a> {
             return Err(VerifyError::WrongRequestIndex(height));
         }
         let batches = block.batches.par_iter();
-        if self.checks_requests && !batches.all(|it| it.verify_requests(committee.cluster_id())) {
+        let era_id = &committee.get_era(height).id;
+        if self.checks_requests && !batches.all(|it| it.verify_requests(era_id)) {
             return Err(VerifyError::ForgedRequest(height));
         }
         Ok(())

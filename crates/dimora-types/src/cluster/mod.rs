@@ -1,6 +1,6 @@
 //! The validated cluster file: the root of trust for nodes, banks and auditors.
 //!
-//! The cluster id is the hash of the genesis content and every signature covers it, so parties
+//! The cluster id is the hash of the genesis content and every signature of era 0 covers it, so parties
 //! whose files differ in more than addresses and updates cannot talk to each other.
 //!
 //! Only an update with a receipt counts. An *unproven* one, from a file that was written before
@@ -8,6 +8,7 @@
 //! party can accept such updates by their digest, which must come from outside the file.
 
 mod acceptance;
+mod eras;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -102,7 +103,7 @@ impl ClusterFile {
             (rule.validate(spec.nodes.len(), 0)).map_err(ClusterFileError::Retention)?;
         }
         let genesis_directory = Arc::new(build_genesis_directory(&spec)?);
-        let mut proven = UpdateChain::new(*committee.cluster_id(), genesis_directory.clone());
+        let mut proven = UpdateChain::new(committee.era().clone(), genesis_directory.clone());
         let (proven_updates, unproven_updates) = spec.split_updates(0);
         for update in proven_updates {
             proven.apply_update(update, &[])?;
@@ -130,7 +131,8 @@ impl ClusterFile {
         accepted_count: usize,
     ) -> Self {
         let (table, claimed_table) = (proven.directory().nodes(), claimed.directory().nodes());
-        let committee = committee.with_keys(table).with_revocations(claimed_table);
+        let mut committee = committee.with_keys(table).with_revocations(claimed_table);
+        committee.eras.clone_from(&proven.eras);
         Self {
             committee: committee.with_unproven_keys(claimed_table),
             nodes: apply_node_table(&spec, table).into(),
@@ -142,9 +144,11 @@ impl ClusterFile {
         }
     }
 
-    /// Returns this file with `updates`, which must continue its proven ones. It drops the
-    /// unproven updates that they supersede or contradict.
-    pub fn extend(&self, updates: &[ClusterUpdate]) -> Result<Self, ClusterFileError> {
+    /// Like [`Self::extend`], and accepts an era whichever node keys it has.
+    pub fn extend_trusting_operators(
+        &self,
+        updates: &[ClusterUpdate],
+    ) -> Result<Self, ClusterFileError> {
         // A stolen key must not help to skip the unproven update that replaces it.
         let replaced_keys = self.claimed_directory().nodes().former_keys();
         let replaced_keys: Vec<_> = replaced_keys.iter().map(|former| former.key).collect();

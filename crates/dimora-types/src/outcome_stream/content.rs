@@ -8,7 +8,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BlockResults, BlockSummary, LedgerEvent, StoredOutcome, compute_content_digest};
-use crate::admin::{AdminAction, AdminError};
+use crate::admin::{AdminAction, AdminError, SignedCommand};
 use crate::block::Block;
 use crate::cut_off::Day;
 use crate::encoding::decode;
@@ -179,6 +179,11 @@ fn convert_event(event: LedgerEvent, request: Option<&SignedRequest>) -> Option<
             reference: None,
             return_of: None,
         }),
+        LedgerEvent::EraCommand {
+            command,
+            error,
+            next_bank_id,
+        } => convert_command(&command, error, next_bank_id),
         LedgerEvent::Command {
             digest,
             error,
@@ -191,12 +196,20 @@ fn convert_event(event: LedgerEvent, request: Option<&SignedRequest>) -> Option<
             if command.compute_digest() != digest || command.action.is_redacted() {
                 return None;
             }
-            DecidedOutcome::Command {
-                sequence: command.sequence,
-                digest,
-                action: Box::new(command.action.renumber_new_banks(next_bank_id).into_owned()),
-                error: error.map(Box::new),
-            }
+            convert_command(&command, error, next_bank_id)
         }
     })
+}
+
+fn convert_command(
+    command: &SignedCommand,
+    error: Option<AdminError>,
+    next_bank_id: BankId,
+) -> DecidedOutcome {
+    DecidedOutcome::Command {
+        sequence: command.sequence,
+        digest: command.compute_digest(),
+        action: Box::new(command.action.renumber_new_banks(next_bank_id).into_owned()),
+        error: error.map(Box::new),
+    }
 }

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::content::{
     ContentError, DecidedOutcome, DecidedTransfer, append_block_content, decode_block_content,
 };
-use crate::admin::AdminError;
+use crate::admin::{AdminError, SignedCommand};
 use crate::cut_off::Day;
 use crate::hash::{Digest, Hasher};
 use crate::ids::{BankId, Height, Timestamp};
@@ -74,6 +74,12 @@ pub enum LedgerEvent {
         next_bank_id: BankId,
     },
     DayClose(Day),
+    /// The start of an era has executed its own command or a lost one, which no request holds.
+    EraCommand {
+        command: Box<SignedCommand>,
+        error: Option<AdminError>,
+        next_bank_id: BankId,
+    },
 }
 
 /// `results` is the encoding of the block's [`BlockResults`].

@@ -74,7 +74,7 @@ pub fn print_command(command: &SignedCommand, cluster: &ClusterFile, output: Out
     let (directory, cluster_id) = (cluster.directory(), cluster.cluster_id());
     let (sequence, digest) = (command.sequence, command.compute_digest());
     let description = describe_action(&command.action, directory);
-    let signers = command.find_signers(cluster_id, directory.operators());
+    let signers = command.find_signers(cluster.era_id(), directory.operators());
     let threshold = directory.operators().threshold;
     let review = Review::build(&command.action, directory);
     let report = json!({

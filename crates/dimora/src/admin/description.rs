@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use dimora_types::{AdminAction, Bank, BankId, Directory, Label, OperatorSet, PublicKey};
 
 use super::cut_off::describe_cut_off;
+use crate::resume::plan::describe_loss;
 
 /// Returns the name under which `admin create` makes `action`.
 pub fn get_action_name(action: &AdminAction) -> &'static str {
@@ -25,6 +26,7 @@ pub fn get_action_name(action: &AdminAction) -> &'static str {
         AdminAction::SetRetention(_) => "set-retention",
         AdminAction::SetCutOff(_) => "set-cut-off",
         AdminAction::Batch(_) => "batch",
+        AdminAction::StartEra(_) => "start-era",
         AdminAction::RegisterAuditor { .. } => "register-auditor",
         AdminAction::RevokeAuditor { .. } => "revoke-auditor",
     }
@@ -145,6 +147,12 @@ fn format_action(action: &AdminAction, format_bank: impl Fn(&BankId) -> String) 
         AdminAction::RevokeAuditor { public_key } => {
             format!("revoke the auditor with key {public_key}")
         }
+        AdminAction::StartEra(record) => format!(
+            "resume the ledger in era {} after block {}; {}",
+            record.era,
+            record.base_height(),
+            describe_loss(record)
+        ),
         AdminAction::SetRetention(rule) => format!("set the retention rule: {rule}"),
         AdminAction::SetNodeAddress { node, address } => {
             format!("set the address of node {node} to {address}")

@@ -20,8 +20,10 @@ use dimora_types::{AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
-pub use self::command_file::{check_file_header, format_signers};
-use self::command_file::{encode_command_file, print_command, read_command_file};
+use self::command_file::print_command;
+pub use self::command_file::{
+    check_file_header, encode_command_file, format_signers, read_command_file,
+};
 pub use self::description::{BankNames, describe_action, get_action_name};
 pub use self::submit::find_operators;
 use crate::exit::{CommandResult, ExitStatus};

@@ -1,8 +1,9 @@
-//! The totals that an operator compares with the source of a batch before signing it.
+//! The totals that an operator compares with the source of a batch or an era before signing it.
 
 use std::collections::BTreeMap;
+use std::slice;
 
-use dimora_types::{AccountChangeKind, AdminAction, Currency, Directory};
+use dimora_types::{AccountChangeKind, AdminAction, Currency, Directory, EraRecord, NodeId};
 use serde::Serialize;
 
 use super::description::{BankNames, get_action_name};
@@ -25,14 +26,22 @@ struct CurrencyTotals {
 }
 
 impl Review {
-    /// Returns `None` unless `action` is a batch.
+    /// Returns `None` unless `action` is a batch or starts an era.
     pub fn build(action: &AdminAction, directory: &Directory) -> Option<Self> {
-        let AdminAction::Batch(_) = action else {
-            return None;
-        };
+        match action {
+            AdminAction::Batch(_) => Some(Self::from_commands(slice::from_ref(action), directory)),
+            AdminAction::StartEra(record) => Some(Self::from_commands(
+                &list_era_actions(record, directory),
+                directory,
+            )),
+            _ => None,
+        }
+    }
+
+    fn from_commands(commands: &[AdminAction], directory: &Directory) -> Self {
         let mut action_counts = BTreeMap::new();
         let mut sums = BTreeMap::<Currency, [i128; 3]>::new();
-        for action in action.list_actions() {
+        for action in commands.iter().flat_map(AdminAction::list_actions) {
             *action_counts.entry(get_action_name(action)).or_default() += 1;
             if let Some(change) = action.as_account_change() {
                 sums.entry(change.money.currency).or_default()[change.kind as usize] +=
@@ -48,13 +57,17 @@ impl Review {
                 credit_limits: format_sum(AccountChangeKind::CreditLimit),
             }
         });
-        let names = BankNames::new(action, directory);
-        let actions = action.list_actions().map(|it| names.describe_action(it));
-        Some(Self {
+        let actions = commands.iter().flat_map(|command| {
+            let names = BankNames::new(command, directory);
+            command
+                .list_actions()
+                .map(move |it| names.describe_action(it))
+        });
+        Self {
             actions: actions.collect(),
             action_counts,
             totals: totals.collect(),
-        })
+        }
     }
 
     /// Returns one numbered line per action, and then the totals.
@@ -67,7 +80,9 @@ impl Review {
         let counts: Vec<_> = counts
             .map(|(name, count)| format!("{count} {name}"))
             .collect();
-        text += &format!("Actions     {}\n", counts.join(", "));
+        if !counts.is_empty() {
+            text += &format!("Actions     {}\n", counts.join(", "));
+        }
         for totals in &self.totals {
             text += &format!(
                 "Total {}   fundings {}, withdrawals {}, credit limits {}\n",
@@ -76,4 +91,20 @@ impl Review {
         }
         text
     }
+}
+
+/// Returns the commands of `record`, and then its changes of the nodes' keys.
+fn list_era_actions(record: &EraRecord, directory: &Directory) -> Vec<AdminAction> {
+    let keys = (0..)
+        .map(NodeId)
+        .zip(&record.node_keys)
+        .zip(directory.nodes().entries());
+    let new_keys = keys.filter(|((_, key), entry)| **key != entry.key);
+    let changes =
+        new_keys.map(|((node, &public_key), _)| AdminAction::SetNodeKey { node, public_key });
+    record
+        .list_commands()
+        .map(|it| it.action)
+        .chain(changes)
+        .collect()
 }

@@ -49,6 +49,10 @@ impl SubmitOptions {
             false => self.client.cluster.create_context()?,
         };
         let copies = read_copies(&self.files, &context.cluster())?;
+        anyhow::ensure!(
+            copies[0].action.as_era_record().is_none(),
+            "the record of an era is not submitted; the nodes' owners run `dimora resume install`"
+        );
         let start = self.read_next_sequence(&context, &copies[0]).await;
         create_observer(context.clone(), self.client.timeout).check_comparison()?;
         let height = find_executed_height(&copies[0], &context.cluster());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use dimora_client::ClusterContext;
-use dimora_types::ClusterFile;
+use dimora_types::{ClusterFile, EraRecord};
 use serde_json::json;
 
 use self::balances::{format_banks, format_sums, sum_amounts};
@@ -119,6 +119,8 @@ fn print_cluster(cluster: &ClusterFile, lists_banks: bool, output: Output) -> Re
     let report = json!({
         "name": name,
         "cluster_id": id,
+        "era": committee.era().record.era,
+        "era_id": cluster.era_id(),
         "node_count": node_count,
         "max_faulty": max_faulty,
         "bank_count": bank_count,
@@ -139,6 +141,13 @@ fn print_cluster(cluster: &ClusterFile, lists_banks: bool, output: Output) -> Re
          Operators  {threshold} of {operator_count} must sign\nId window  {}",
         format_duration(cluster.id_window())
     );
+    if let record @ EraRecord { era: 1.., .. } = &committee.era().record {
+        let (era, height) = (record.era, record.base_height());
+        text += &format!(
+            "\nEra        {era}, after block {height}, with id {}",
+            cluster.era_id()
+        );
+    }
     if let Some(rule) = &cluster.spec().retention {
         text += &format!("\nRetention  from genesis until a command replaces it: {rule}");
     }

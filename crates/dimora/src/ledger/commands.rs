@@ -11,7 +11,8 @@ use dimora_gateway::export::escape_formula;
 use dimora_ledger::CommandSummary;
 use dimora_storage::CopyScope;
 use dimora_types::{
-    AdminAction, BankId, ClusterFile, Currency, Digest, Height, PublicKey, SignedCommand,
+    AdminAction, AdminError, BankId, ClusterFile, Currency, Digest, Height, PublicKey,
+    SignedCommand,
 };
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use serde::Serialize;
@@ -110,24 +111,31 @@ async fn read_command(
     source: &LedgerSource,
     summary: &CommandSummary,
 ) -> Result<Option<SignedCommand>> {
-    if let Some(height) = summary.height
+    let is_same = |command: &SignedCommand| {
+        command.sequence == summary.sequence && command.compute_digest() == summary.digest
+    };
+    let eras = source.cluster.committee().eras();
+    let repeated = (eras.iter().flat_map(|era| era.record.list_commands())).find(is_same);
+    // No block holds the commands that the start of an era has executed or skipped.
+    let is_from_era = repeated.is_some()
+        || eras.iter().any(|era| era.id == summary.digest)
+        || summary.error == Some(AdminError::SkippedByEra);
+    if let Some(height) = summary.height.filter(|_| !is_from_era)
         && let Some(command) = source.read_command(height, summary.digest).await?
     {
         return Ok(Some(command));
     }
     let updates = source.cluster.spec().updates.iter();
-    let mut commands = updates.map(|update| &update.command);
-    let is_same = |command: &&SignedCommand| {
-        command.sequence == summary.sequence && command.compute_digest() == summary.digest
-    };
-    Ok(commands.find(is_same).cloned())
+    let mut listed = updates
+        .map(|update| &update.command)
+        .filter(|it| is_same(it));
+    Ok(repeated.or_else(|| listed.next().cloned()))
 }
 
 fn find_signers(command: &SignedCommand, cluster: &ClusterFile) -> BTreeSet<PublicKey> {
-    command.find_signers(
-        cluster.cluster_id(),
-        find_operators(cluster, command.sequence),
-    )
+    let operators = find_operators(cluster, command.sequence);
+    let eras = cluster.committee().eras().iter();
+    (eras.flat_map(|era| command.find_signers(&era.id, operators))).collect()
 }
 
 impl CommandRow {

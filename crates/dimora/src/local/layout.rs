@@ -75,6 +75,22 @@ impl Layout {
         Ok((cluster, lock))
     }
 
+    /// The ports for HTTP follow those of all nodes.
+    pub fn write_node_config(&self, cluster: &ClusterFile, node: NodeId) -> Result<()> {
+        let nodes = &cluster.spec().nodes;
+        let mut http_address: SocketAddr = nodes[node.index()].address.parse()?;
+        http_address.set_port(http_address.port().saturating_add(nodes.len() as u16));
+        let file = NodeFile {
+            cluster_file: "../cluster.toml".into(),
+            key_file: "node.key".into(),
+            data_directory: "data".into(),
+            http_address: Some(http_address),
+            ..NodeFile::default()
+        };
+        write_node_file(&file, &self.get_node_directory(node))?;
+        Ok(())
+    }
+
     /// Validates everything before it writes anything.
     fn create_cluster(&self, options: &StartOptions) -> Result<()> {
         let node_count = options.nodes.unwrap_or(DEFAULT_NODE_COUNT);
@@ -109,14 +125,7 @@ impl Layout {
             write_key_file(path, key)?;
         }
         for node in cluster.committee().nodes() {
-            let file = NodeFile {
-                cluster_file: "../cluster.toml".into(),
-                key_file: "node.key".into(),
-                data_directory: "data".into(),
-                http_address: Some(get_address(u16::from(node_count) + u16::from(node.0))),
-                ..NodeFile::default()
-            };
-            write_node_file(&file, &self.get_node_directory(node))?;
+            self.write_node_config(&cluster, node)?;
         }
         OutputFile::create(&self.get_cluster_path())?.commit_new(cluster.to_toml().as_bytes())
     }

@@ -3,6 +3,7 @@
 mod details_keys;
 mod layout;
 mod process;
+mod resume;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -14,7 +15,7 @@ use clap::{Args, Subcommand};
 use dimora_client::{Client, ClientConfig, ClusterContext, FoundingRound};
 use dimora_types::{ClusterFile, NodeId, Query, Role};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use self::details_keys::set_up_details_keys;
 use self::layout::Layout;
@@ -37,6 +38,9 @@ pub enum Command {
     /// Create a cluster if DIR has none, and start the nodes that are down
     #[command(after_help = "Example:\n  dimora local start --dir demo --nodes 4 --banks 2")]
     Start(StartOptions),
+    /// Resume a stopped cluster from the data that is left, in a new era, and start it
+    #[command(after_help = "Example:\n  dimora local resume --dir demo")]
+    Resume(resume::ResumeOptions),
     /// Stop every node, and keep the data
     #[command(after_help = "Example:\n  dimora local stop --dir demo")]
     Stop {
@@ -46,7 +50,7 @@ pub enum Command {
     },
 }
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct StartOptions {
     /// The directory for keys, configuration, logs and data
     #[arg(long)]
@@ -65,14 +69,20 @@ pub struct StartOptions {
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         match self {
-            Self::Start(options) => start_cluster(&options, output).await?,
+            Self::Start(options) => start_cluster(&options, None, output).await?,
+            Self::Resume(options) => resume::resume_cluster(options, output).await?,
             Self::Stop { dir } => stop_cluster(&Layout(dir), output).await?,
         }
         Ok(ExitStatus::Success)
     }
 }
 
-async fn start_cluster(options: &StartOptions, output: Output) -> Result<()> {
+/// `resumption` describes the era that has just started, as JSON and as text.
+async fn start_cluster(
+    options: &StartOptions,
+    resumption: Option<(Value, String)>,
+    output: Output,
+) -> Result<()> {
     let layout = Layout(options.dir.clone());
     let (cluster, _lock) = layout.open_or_create(options)?;
     let mut children = BTreeMap::new();
@@ -96,7 +106,7 @@ async fn start_cluster(options: &StartOptions, output: Output) -> Result<()> {
     let (cluster_path, key_path) = (layout.get_cluster_path(), layout.get_bank_key_path(1));
     let (cluster_path, key_path) = (cluster_path.display(), key_path.display());
     let (node_count, bank_count) = (cluster.nodes().len(), cluster.spec().banks.len());
-    let report = json!({
+    let mut report = json!({
         "cluster_file": cluster_path.to_string(),
         "node_count": node_count,
         "bank_count": bank_count,
@@ -106,7 +116,7 @@ async fn start_cluster(options: &StartOptions, output: Output) -> Result<()> {
         .next()
         .unwrap_or_else(|| "dimora".to_owned());
     let access = format!("--cluster {cluster_path} --key {key_path}");
-    let text = format!(
+    let mut text = format!(
         "The cluster accepts transfers: {node_count} nodes ({} started now), {bank_count} banks. Try:\n\
          \n  {program} transfer send {access} --to bank-2 --amount 12.50\
          \n  {program} account balance {access}\
@@ -115,6 +125,10 @@ async fn start_cluster(options: &StartOptions, output: Output) -> Result<()> {
         children.len(),
         layout.0.display(),
     );
+    if let Some((era_report, era_text)) = resumption {
+        report["resumption"] = era_report;
+        text = format!("{era_text}\n{text}");
+    }
     output.print(&report, text)
 }
 

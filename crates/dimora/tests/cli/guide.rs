@@ -1,4 +1,4 @@
-//! Runs the shell blocks of the guides for banks as they are written.
+//! Runs the shell blocks of the guides as they are written.
 
 use std::path::Path;
 use std::process::Command;
@@ -6,7 +6,7 @@ use std::process::Command;
 use crate::fixture::{Fixture, allocate_ports};
 
 /// Returns the output of the page's blocks, in which each first text is replaced by the second.
-fn run_page(name: &str, replacements: &[(&str, String)]) -> String {
+pub fn run_page(name: &str, replacements: &[(&str, String)]) -> String {
     let path = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../../docs")
         .join(name);

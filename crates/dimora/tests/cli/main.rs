@@ -40,6 +40,7 @@ mod pruned_statements;
 mod receipts;
 mod renewals;
 mod repeats;
+mod resume;
 mod retention;
 mod reused_ids;
 mod secrets;

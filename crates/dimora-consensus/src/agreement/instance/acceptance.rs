@@ -63,7 +63,7 @@ impl Instance {
     /// Returns the greatest height that this node accepts or proposes. A view's base can be a window
     /// above the last commit, and is committed only through a descendant in the new view.
     pub(super) fn get_depth_limit(&self) -> Height {
-        let base_height = (self.new_view.as_ref()).map_or(0, |new_view| new_view.base_tip().height);
+        let base_height = self.get_base_height().unwrap_or(0);
         let has_commit = (self.committed()).is_some_and(|it| it.proposal.view == self.view());
         if !has_commit && self.has_proposal_backlog {
             return (self.chain.as_ref()).map_or(0, |chain| chain.root().height + 1);
@@ -156,7 +156,7 @@ impl Instance {
 
     /// Returns the proposal above the base of the view, once it is accepted.
     pub fn get_accepted_first(&self) -> Option<&Arc<SignedProposal>> {
-        let height = self.new_view.as_ref()?.base_tip().height + 1;
+        let height = self.get_base_height()? + 1;
         (self.get_proposal(height)).filter(|_| height <= self.accepted_height)
     }
 

@@ -71,18 +71,26 @@ pub struct Instance {
 impl Instance {
     /// `votes` are those of this node's last durable statement.
     pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes, config: &Config) -> Self {
-        let node_count = committee.node_count();
+        let (node_count, era) = (committee.node_count(), committee.era().clone());
+        let first_view = InstanceView::from(era.record.first_view);
+        let votes = Votes {
+            view: votes.view.max(first_view),
+            voted_view: votes.voted_view.max(first_view),
+            ..votes
+        };
+        let root = (votes.view == first_view).then(|| era.record.base_tip());
+        let root_height = root.map_or(0, |tip| tip.height);
         Self {
             id,
             committee,
             votes,
-            chain: (votes.view == InstanceView::default()).then(|| Chain::new(Tip::GENESIS)),
-            accepted_height: 0,
-            charged_height: 0,
+            chain: root.map(Chain::new),
+            accepted_height: root_height,
+            charged_height: root_height,
             rate_limit: RateLimit::new(config),
             window: config.proposal_window,
             has_proposal_backlog: false,
-            proposals: ProposalStore::new(node_count),
+            proposals: ProposalStore::new(era),
             prepares: Tally::new(node_count),
             commits: Tally::new(node_count),
             lock: None,
@@ -136,7 +144,19 @@ impl Instance {
     pub fn committed_height(&self) -> Height {
         self.committed
             .as_ref()
-            .map_or(0, |certificate| certificate.proposal.height())
+            .map_or(self.get_era_base().height, |certificate| {
+                certificate.proposal.height()
+            })
+    }
+
+    /// Returns the tip that every chain of this era extends. In era 0 it is genesis.
+    fn get_era_base(&self) -> Tip {
+        self.committee.era().record.base_tip()
+    }
+
+    /// Returns the height that the first proposal of this view follows, if a new-view message names it.
+    fn get_base_height(&self) -> Option<Height> {
+        Some((self.new_view.as_ref()?.base_tip().height).max(self.get_era_base().height))
     }
 
     /// Returns true unless this node may have forgotten a vote that still matters.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{Cut, Digest, Height, InstanceView, SignedProposal, Tip};
+use dimora_types::{Cut, Digest, Era, Height, InstanceView, SignedProposal, Tip};
 
 #[derive(Debug)]
 struct StoredProposal {
@@ -19,16 +19,15 @@ pub struct ProposalStore {
     by_tip: BTreeMap<(Height, Digest), StoredProposal>,
     /// The candidate at each height for the chain of the current view.
     candidates: BTreeMap<Height, Arc<SignedProposal>>,
-    genesis_cut: Cut,
+    era: Arc<Era>,
 }
 
 impl ProposalStore {
-    pub fn new(lane_count: usize) -> Self {
-        let genesis_cut = Cut::genesis(lane_count);
+    pub fn new(era: Arc<Era>) -> Self {
         Self {
             by_tip: BTreeMap::new(),
             candidates: BTreeMap::new(),
-            genesis_cut,
+            era,
         }
     }
 
@@ -44,8 +43,9 @@ impl ProposalStore {
     }
 
     pub(super) fn get_cut(&self, tip: Tip) -> Option<&Cut> {
-        let genesis_cut = (tip == Tip::GENESIS).then_some(&self.genesis_cut);
-        genesis_cut.or_else(|| self.find(tip).map(|proposal| &proposal.cut))
+        let record = &self.era.record;
+        let base_cut = (tip == record.base_tip()).then_some(&record.base_cut);
+        base_cut.or_else(|| self.find(tip).map(|proposal| &proposal.cut))
     }
 
     pub(super) fn insert(&mut self, proposal: &Arc<SignedProposal>) {

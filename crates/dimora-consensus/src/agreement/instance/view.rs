@@ -153,7 +153,7 @@ impl Instance {
         let new_view = self
             .new_view
             .as_ref()
-            .filter(|n| n.base_tip().height == parent_height)?;
+            .filter(|_| self.get_base_height() == Some(parent_height))?;
         let mut heights = vec![0; self.committee.node_count()];
         for view_change in &new_view.view_changes {
             for (height, claimed) in heights.iter_mut().zip(&view_change.certified_heights) {

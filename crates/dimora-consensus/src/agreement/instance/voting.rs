@@ -85,9 +85,9 @@ impl Instance {
         self.commits.resolve_pending(chain);
     }
 
-    /// Roots the chain at a certified proposal, or at genesis.
+    /// Roots the chain at a certified proposal, or at the era's base.
     pub(super) fn set_root(&mut self, root: Option<&Arc<SignedProposal>>) {
-        let tip = root.map_or(Tip::GENESIS, |proposal| proposal.tip());
+        let tip = root.map_or(self.get_era_base(), |proposal| proposal.tip());
         // T4: a branch that is left behind must not wait for a commit, which its primary can prevent.
         // A backup never needs the ancestors of its root, since they become no blocks.
         if !(self.chain.as_ref()).is_some_and(|chain| chain.contains(tip)) {

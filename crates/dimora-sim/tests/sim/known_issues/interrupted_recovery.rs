@@ -27,16 +27,3 @@ fn restarts_do_not_use_up_the_empty_batches_of_a_recovery() {
         "earlier attempts have slowed the recovery"
     );
 }
-
-/// Known issue: nothing resumes the ledger, although two disks hold all of it.
-#[test]
-#[should_panic(expected = "the ledger stays stalled after the loss of f+1 journals")]
-fn ledger_resumes_after_the_loss_of_more_than_f_journals() {
-    let (mut simulation, _) = start_cluster(build_small_config(8, 4)).unwrap();
-    wipe_node(&mut simulation, NODE);
-    wipe_node(&mut simulation, NodeId(3));
-    if let Err(violation) = simulation.check_progress(from_s(60)) {
-        assert_eq!(violation.property, dimora_sim::Property::Progress);
-        panic!("the ledger stays stalled after the loss of f+1 journals");
-    }
-}

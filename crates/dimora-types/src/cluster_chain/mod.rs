@@ -4,18 +4,25 @@
 //! a suspension and its end. So an update may follow an earlier one than the last, but only if the
 //! commands in between are reversible. The same node keys then sign both lists (T2).
 
+mod eras;
+
 use std::sync::Arc;
 
 use crate::admin::{AdminAction, AdminError, SignedCommand};
 use crate::cluster::ClusterFileError;
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::directory::Directory;
+use crate::era::Era;
 use crate::hash::{Digest, hash_value};
 use crate::keys::PublicKey;
 
 #[derive(Clone, Debug)]
 pub struct UpdateChain {
-    cluster_id: Digest,
+    pub(crate) eras: Vec<Arc<Era>>,
+    /// The current one of `eras`. It is the last, except while a record replaces another.
+    era_index: usize,
+    /// The state before the last update, if that has started an era.
+    before_era: Option<Box<Self>>,
     directory: Arc<Directory>,
     last_sequence: u64,
     last_digest: Digest,
@@ -33,12 +40,14 @@ struct ReversibleSuffix {
 }
 
 impl UpdateChain {
-    pub(crate) fn new(cluster_id: Digest, genesis_directory: Arc<Directory>) -> Self {
+    pub(crate) fn new(first_era: Arc<Era>, genesis_directory: Arc<Directory>) -> Self {
         Self {
-            cluster_id,
             directory: genesis_directory,
             last_sequence: 0,
-            last_digest: cluster_id,
+            last_digest: first_era.id,
+            eras: vec![first_era],
+            era_index: 0,
+            before_era: None,
             reversible_suffix: None,
         }
     }
@@ -59,7 +68,7 @@ impl UpdateChain {
 
     /// Covers the cluster id, the last update and all members, for people to compare.
     pub fn compute_digest(&self) -> Digest {
-        let content = (self.cluster_id, self.last_digest, &self.directory);
+        let content = (self.eras[0].id, self.last_digest, &self.directory);
         hash_value("dimora/members/1", &content)
     }
 
@@ -72,10 +81,11 @@ impl UpdateChain {
                 expected: self.last_sequence.saturating_add(1),
             });
         }
-        command.verify(&self.cluster_id, self.directory.operators())?;
+        command.verify(&self.era().id, self.directory.operators())?;
         let previous_directory = is_reversible(&command.action).then(|| self.directory.clone());
         let action = (command.action).renumber_new_banks(self.directory.next_bank_id());
         Arc::make_mut(&mut self.directory).apply_action(&action)?;
+        self.before_era = None;
         let suffix = self.reversible_suffix.take();
         self.reversible_suffix = previous_directory.map(|directory| {
             let actions = Vec::new();
@@ -93,15 +103,20 @@ impl UpdateChain {
         update: &ClusterUpdate,
         ignored_keys: &[PublicKey],
     ) -> Result<(), ClusterFileError> {
+        if let Some(era) = Era::from_command(&update.command) {
+            let started = self.start_era(&era, update);
+            *self = started.map_err(|cause| build_update_error(update, cause))?;
+            return Ok(());
+        }
         let receipt = update.receipt.as_ref();
         if let Some(mut branch) = receipt.and_then(|it| self.rewind_to(&it.previous)) {
             branch.apply_update(update, ignored_keys)?;
             *self = branch;
             return Ok(());
         }
-        let (cluster_id, previous) = (&self.cluster_id, &self.last_digest);
+        let (era_id, previous) = (&self.era().id, &self.last_digest);
         update
-            .verify_receipt(cluster_id, previous, &self.directory, ignored_keys)
+            .verify_receipt(era_id, previous, &self.directory, ignored_keys)
             .and_then(|()| Ok(self.apply_command(&update.command)?))
             .map_err(|cause| build_update_error(update, cause))
     }
@@ -125,7 +140,7 @@ impl UpdateChain {
             directory,
             last_digest: *digest,
             reversible_suffix: Some(suffix),
-            ..*self
+            ..self.clone()
         })
     }
 
@@ -134,6 +149,10 @@ impl UpdateChain {
         &mut self,
         update: &ClusterUpdate,
     ) -> Result<(), ClusterFileError> {
+        if update.command.action.as_era_record().is_some() {
+            let cause = UpdateError::InvalidEra("it or an earlier update has no receipt");
+            return Err(build_update_error(update, cause));
+        }
         self.apply_command(&update.command)
             .map_err(|cause| build_update_error(update, cause.into()))
     }
@@ -152,7 +171,7 @@ fn is_reversible(action: &AdminAction) -> bool {
     })
 }
 
-fn build_update_error(update: &ClusterUpdate, cause: UpdateError) -> ClusterFileError {
+pub(crate) fn build_update_error(update: &ClusterUpdate, cause: UpdateError) -> ClusterFileError {
     let sequence = update.command.sequence;
     ClusterFileError::Update { sequence, cause }
 }

@@ -1,7 +1,8 @@
 //! Finds the node that has written a journal, for a data directory that does not name it.
 
-use dimora_consensus::JournalRecord;
 use dimora_types::{MAX_NODE_COUNT, NodeId, decode};
+
+use crate::journal::JournalRecord;
 
 /// A journal starts with a checkpoint, which holds one statement of each node in ascending order and
 /// in one run. Any further statement is the writer's. Without one, any node is possible,

@@ -1,0 +1,68 @@
+//! The start of an era: the lost commands of its record, and then the record itself.
+//!
+//! They run before any request of the era's first block, so that a replaced key never counts again.
+//! The operators' signatures on the record cover them.
+
+use dimora_types::{AdminError, Digest, Era, LedgerEvent, RuleVersion, SignedCommand};
+
+use super::Execution;
+use crate::ledger::Ledger;
+use crate::memory_store::MemoryStore;
+use crate::prepared::PreparedBlock;
+use crate::store::LedgerStore;
+
+impl<S: LedgerStore> Execution<'_, S> {
+    /// Returns the id that the signatures of this block cover.
+    pub(super) fn get_era_id(&self) -> Digest {
+        (self.ledger.cluster.committee().get_era(self.ledger.height)).id
+    }
+
+    pub(super) fn start_due_era(&mut self) {
+        let era = self.ledger.cluster.committee().get_era(self.ledger.height);
+        if era.record.era > 0 && era.record.base_height() + 1 == self.ledger.height {
+            self.start_era(&era.clone());
+        }
+    }
+
+    fn start_era(&mut self, era: &Era) {
+        // Both hold what was signed in the era that has ended.
+        self.ledger.tallies.get_mut().clear();
+        self.ledger.guards.get_mut().early_commands.clear();
+        self.is_starting_era = true;
+        for command in era.record.list_commands().chain([era.to_command()]) {
+            // Nobody has supplied these commands, and their numbers must not be used again.
+            for skipped in self.ledger.get_next_sequence()..command.sequence {
+                self.record_command(skipped, Digest::default(), Err(AdminError::SkippedByEra));
+            }
+            if command.sequence == self.ledger.get_next_sequence() {
+                self.execute_era_command(command);
+            }
+        }
+        self.is_starting_era = false;
+    }
+
+    fn execute_era_command(&mut self, command: SignedCommand) {
+        let next_bank_id = self.ledger.directory().next_bank_id();
+        let action = command.action.renumber_new_banks(next_bank_id);
+        let result = (self.apply_action(command.sequence, &action)).map(|()| self.ledger.height);
+        self.record_command(command.sequence, command.compute_digest(), result.clone());
+        let event = LedgerEvent::EraCommand {
+            command: command.into(),
+            error: result.err(),
+            next_bank_id,
+        };
+        self.events.push((0, event));
+    }
+}
+
+impl Ledger {
+    /// Returns the state in which the first request of `era` would find this ledger.
+    pub fn preview_era(&self, era: &Era) -> Self {
+        let (mut ledger, view) = (self.clone(), era.record.first_view);
+        ledger.height += 1;
+        ledger.upgrade_rules(RuleVersion::CURRENT, view);
+        let (mut store, prepared) = (MemoryStore::default(), PreparedBlock::create_empty());
+        Execution::new(&mut ledger, &mut store, view, &prepared).start_era(era);
+        ledger
+    }
+}

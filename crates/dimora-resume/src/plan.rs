@@ -1,0 +1,106 @@
+//! Writes the record of the next era, and the ledger at its base.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use dimora_storage::{Disk, StoreOptions, SurvivingCopy};
+use dimora_types::{
+    AdminAction, Cut, Era, EraRecord, Height, NodeId, PublicKey, SignedCommand, Timestamp, Tip,
+};
+
+use crate::commands::{check_commands, collect_commands};
+use crate::error::{Result, ResumeError};
+use crate::pool::{Pool, get_certified_tip};
+
+#[derive(Clone, Default)]
+pub struct PlanOptions {
+    /// The era's number, if it is not the next one.
+    pub era: Option<u32>,
+    pub new_node_keys: Vec<(NodeId, PublicKey)>,
+    /// Commands that may be lost. Those that the base holds are ignored.
+    pub commands: Vec<SignedCommand>,
+    /// Copies every block to the base, even if a node with a current disk can supply the old ones later.
+    pub copies_all_blocks: bool,
+    pub store: StoreOptions,
+}
+
+pub struct Plan {
+    pub era: Era,
+    pub current_nodes: BTreeSet<NodeId>,
+    /// The oldest block in the base's directory.
+    pub first_height: Height,
+    pub base_time: Timestamp,
+    /// A height above the base that a certificate or a lock names, and whose data no source has.
+    pub unreached_height: Option<Height>,
+}
+
+/// Selects the base, and builds its ledger in the empty `target`, from which nodes can install it.
+pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Result<Plan> {
+    let (cluster, current) = (&pool.cluster, pool.cluster.committee().era());
+    let mut node_keys: Vec<_> = cluster.nodes().iter().map(|node| node.public_key).collect();
+    for &(node, key) in &options.new_node_keys {
+        *node_keys
+            .get_mut(node.index())
+            .ok_or(ResumeError::UnknownNode(node))? = key;
+    }
+    let certified = pool
+        .certificates
+        .values()
+        .next_back()
+        .map_or(Tip::GENESIS, |it| get_certified_tip(it));
+    let current_nodes = pool.list_current_nodes();
+    let is_held_by_node = |copy: &SurvivingCopy| {
+        pool.reports.iter().any(|(node, report)| {
+            node.is_some_and(|node| current_nodes.contains(&node))
+                && report.first_height <= *copy.get_heights().start()
+        })
+    };
+    let may_omit_old_blocks = |copy: &_| !options.copies_all_blocks && is_held_by_node(copy);
+    pool.restore_state(&target, certified, &options.store, may_omit_old_blocks)?;
+    let (store, base) = pool.build_base(target, &options.store)?;
+    let base_tip = base.get_tip();
+
+    let (ledger, proposal) = (store.executor.ledger(), pool.find_proposal(base_tip));
+    let commands = collect_commands(&store, pool, &options.commands)?;
+    let base_view = proposal
+        .as_ref()
+        .map(|it| it.view.master)
+        .unwrap_or_default();
+    let record = EraRecord {
+        era: options.era.unwrap_or(current.record.era + 1),
+        previous: current.id,
+        previous_update: cluster.chain().last_digest(),
+        certified_height: base.chain[0].height,
+        digests: base.chain.iter().map(|tip| tip.digest).collect(),
+        base_cut: proposal.map_or_else(|| Cut::genesis(node_keys.len()), |it| it.cut.clone()),
+        state_hash: ledger.state_hash(),
+        lock_rank: base.lock_rank,
+        current_disk_count: base
+            .unreached_height
+            .map_or(current_nodes.len() as u8, |_| 0),
+        first_view: base_view
+            .max(base.lock_rank.0.master)
+            .max(current.record.first_view)
+            .next(),
+        node_keys,
+        commands: commands.iter().map(Into::into).collect(),
+    };
+    let last_sequence = commands
+        .iter()
+        .map(|it| it.sequence)
+        .fold(ledger.get_next_sequence() - 1, u64::max);
+    // A record gets a higher number than the one that it replaces, or a client would skip it.
+    let sequence = last_sequence + u64::from(record.era.saturating_sub(current.record.era));
+    let command = SignedCommand::new(sequence, AdminAction::StartEra(record.into()));
+    let era = Era::from_command(&command).expect("the command starts an era");
+    check_commands(&store, cluster, &era)?;
+    let (first_height, base_time) = (store.reader.get_first_height(), ledger.time());
+    store.writer.close()?;
+    Ok(Plan {
+        era,
+        current_nodes,
+        first_height,
+        base_time,
+        unreached_height: base.unreached_height,
+    })
+}

@@ -1,0 +1,92 @@
+//! Reads what is left of a data directory or a backup after a disaster. It writes nothing, and the
+//! caller must check everything that it returns (T1).
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use dimora_types::{
+    Block, BlockCertificate, BlockHeader, ClusterFile, Height, NodeId, SignedBatch, SignedProposal,
+};
+
+use crate::directory::DataDirectory;
+use crate::disk::Disk;
+use crate::error::{Result, tolerate_damage};
+use crate::headers::HeaderStore;
+use crate::identity::read_proven_node;
+use crate::journal::Journal;
+use crate::layout::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME, is_store_file};
+use crate::log::LogReader;
+use crate::staging::open_committed;
+
+pub struct SurvivingCopy {
+    pub disk: Arc<dyn Disk>,
+    /// The node that has signed the directory's identity.
+    pub node: Option<NodeId>,
+    /// Set if the journal and the newest segment have no damage.
+    pub is_intact: bool,
+    pub journal_records: Vec<Vec<u8>>,
+    pub pending_batches: Vec<Arc<SignedBatch>>,
+    /// Set if the directory has no file of a ledger.
+    pub is_empty: bool,
+    log: LogReader,
+    headers: HeaderStore,
+}
+
+impl SurvivingCopy {
+    pub fn open(disk: Arc<dyn Disk>, cluster: &ClusterFile) -> Result<Self> {
+        let directory =
+            open_committed(&DataDirectory::new(disk.clone(), *cluster.cluster_id(), 0))?;
+        let log = LogReader::open(directory.clone(), None)?;
+        let scan = log.activate_last_segment()?;
+        let sequences = scan.as_ref().map(|scan| scan.sequences).unwrap_or_default();
+        let journal = tolerate_damage(Journal::read(&directory, sequences, false))?;
+        let pending = scan
+            .as_ref()
+            .map(|scan| scan.read_pending_batches())
+            .transpose()?;
+        Ok(Self {
+            disk,
+            node: read_proven_node(&directory, cluster)?,
+            is_intact: journal.is_some()
+                && scan.is_some_and(|scan| scan.damage_offset.is_none())
+                && !directory.contains_file(DAMAGE_MARKER_NAME)?
+                && !directory.contains_file(LOG_DAMAGE_MARKER_NAME)?,
+            journal_records: journal.map(|content| content.records).unwrap_or_default(),
+            pending_batches: pending
+                .into_iter()
+                .flatten()
+                .map(|(_, batch)| batch)
+                .collect(),
+            is_empty: !directory
+                .list_files()?
+                .iter()
+                .any(|name| is_store_file(name)),
+            log,
+            headers: HeaderStore::open(directory)?,
+        })
+    }
+
+    pub fn get_heights(&self) -> RangeInclusive<Height> {
+        self.log.get_first_height()..=self.log.get_last_height()
+    }
+
+    pub fn read_proposal(&self, height: Height) -> Option<Arc<SignedProposal>> {
+        match self.log.find_block(height) {
+            Ok(block) => Some(block.record.proposal),
+            Err(_) => self.log.read_segment_start(height.checked_add(1)?).ok()?,
+        }
+    }
+
+    pub fn read_block(&self, height: Height) -> Option<Block> {
+        self.log.read_block(height).ok()
+    }
+
+    /// Returns the header of a block that the directory's node has executed, and has no certificate of.
+    pub fn read_uncertified_header(&self, height: Height) -> Option<BlockHeader> {
+        self.headers.read_header(height).ok()?
+    }
+
+    pub fn read_certificate(&self, height: Height) -> Option<Arc<BlockCertificate>> {
+        self.log.read_certificate(height).ok()?
+    }
+}

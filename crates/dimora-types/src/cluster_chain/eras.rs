@@ -1,0 +1,82 @@
+//! The update that starts an era. m operators sign its record, and 2f+1 nodes its receipt.
+
+use super::UpdateChain;
+use crate::admin::SignedCommand;
+use crate::cluster_update::{ClusterUpdate, UpdateError};
+use crate::directory::Directory;
+use crate::era::Era;
+
+impl UpdateChain {
+    pub(super) fn era(&self) -> &Era {
+        &self.eras[self.era_index]
+    }
+
+    /// Returns the state after `update`, which starts `era`.
+    pub(super) fn start_era(&self, era: &Era, update: &ClusterUpdate) -> Result<Self, UpdateError> {
+        let receipt = update.receipt.as_ref().ok_or(UpdateError::MissingReceipt)?;
+        if *receipt != era.record.build_receipt(receipt.replies.clone()) {
+            return Err(UpdateError::InvalidEra(
+                "its receipt names another update or block",
+            ));
+        }
+        let chain = self.enter_era(&update.command)?;
+        era.verify_start(&receipt.replies)?;
+        Ok(chain)
+    }
+
+    /// Returns the state at the start of the era of `command`.
+    /// It checks the operators' signatures, but not those of the nodes.
+    pub fn enter_era(&self, command: &SignedCommand) -> Result<Self, UpdateError> {
+        // Hostile nodes can complete the start of a record that the operators have replaced.
+        let record =
+            (command.action.as_era_record()).ok_or(UpdateError::InvalidEra("it is missing"))?;
+        let is_replacement = record.replaces(&self.era().record);
+        let before = (self.before_era.as_deref().filter(|_| is_replacement)).unwrap_or(self);
+        let mut before = before
+            .rewind_to(&record.previous_update)
+            .unwrap_or_else(|| before.clone());
+        before.eras.clone_from(&self.eras);
+        let chain = before.preview_era(command)?;
+        // The two differ if a replaced record has changed the operators (T2).
+        for directory in [&before.directory, &self.directory] {
+            command.verify(&record.previous, directory.operators())?;
+        }
+        Ok(chain)
+    }
+
+    /// Like [`Self::enter_era`], without any signature.
+    pub fn preview_era(&self, command: &SignedCommand) -> Result<Self, UpdateError> {
+        let era = Era::from_command(command).ok_or(UpdateError::InvalidEra("it is missing"))?;
+        era.record.check_structure(command.sequence, self.era())?;
+        let commands: Vec<_> = era.record.list_commands().collect();
+        let digests: Vec<_> = std::iter::once(era.record.previous_update)
+            .chain(commands.iter().map(SignedCommand::compute_digest))
+            .collect();
+        let known_count = (digests
+            .iter()
+            .rposition(|digest| *digest == self.last_digest))
+        .filter(|_| command.sequence > self.last_sequence)
+        .ok_or(UpdateError::InvalidEra(
+            "it omits an update that this cluster file has, or follows one that it lacks",
+        ))?;
+        let mut directory = Directory::clone(&self.directory);
+        for command in commands[known_count..].iter().chain([command]) {
+            directory.apply_action(&command.action.renumber_new_banks(directory.next_bank_id()))?;
+        }
+        Ok(Self {
+            directory: directory.into(),
+            last_sequence: command.sequence,
+            last_digest: era.id,
+            reversible_suffix: None,
+            era_index: self.eras.len(),
+            eras: self.eras.iter().cloned().chain([era.into()]).collect(),
+            before_era: Some(
+                Self {
+                    before_era: None,
+                    ..self.clone()
+                }
+                .into(),
+            ),
+        })
+    }
+}

@@ -1,0 +1,220 @@
+//! The steps of the runbook, with their refusals.
+
+use std::fs;
+use std::process::Child;
+
+use rustix::process::Signal;
+
+use super::{create_backup, remove_directories, send_transfer, verify_receipt};
+use crate::admin::{CLUSTER, run_as_operator};
+use crate::fixture::{Fixture, Run, wait_until};
+
+/// Dropping it kills the node.
+struct NodeProcess(Child);
+
+impl NodeProcess {
+    fn spawn(cluster: &Fixture, node: u32) -> Self {
+        let arguments = format!("node run --config node-{node}/node.toml");
+        Self(cluster.build_command(&arguments).spawn().unwrap())
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+fn install_record(cluster: &Fixture, name: &str, node: u32) -> Run {
+    cluster.run(&format!("resume install {name}.json --config node-{node}/node.toml --base {name} --output {name}-{node}.json"))
+}
+
+#[test]
+fn receipt_shows_that_a_backup_lacks_blocks() {
+    let cluster = Fixture::start_cluster(4);
+    send_transfer(&cluster, 1);
+    cluster.run("local stop --dir .").expect_code(0);
+    let plan_era = |name: &str, arguments: &str| {
+        let command = format!("resume plan {arguments} --base {name} --output {name}.json");
+        cluster.run(&format!("{command} --json {CLUSTER}"))
+    };
+    cluster
+        .run(&format!("backup create node-0/data backup {CLUSTER}"))
+        .expect_code(0);
+    let old_height = plan_era("old", "backup").expect_json(0)["base_height"].as_u64();
+    cluster.run("local start --dir .").expect_code(0);
+    send_transfer(&cluster, 2);
+    let plan = plan_era("new", "backup --receipt receipt-2.json").expect_json(0);
+    assert_eq!(plan["base_height"].as_u64(), old_height);
+    assert!(plan["unreached_height"].as_u64() > old_height, "{plan}");
+}
+
+#[test]
+fn backup_from_before_a_revocation_needs_accept_revoked_keys() {
+    let cluster = Fixture::start_cluster(4);
+    send_transfer(&cluster, 1);
+    create_backup(&cluster);
+    send_transfer(&cluster, 2);
+    (cluster.run(&format!("backup create node-0/data newer {CLUSTER}"))).expect_code(0);
+    cluster.write_file("old.toml", &cluster.read_file("cluster.toml"));
+    remove_directories(&cluster, &["node-0", "node-1", "node-2", "node-3"]);
+    cluster
+        .run("local resume --dir . --backup newer")
+        .expect_error(0, "to every bank");
+    cluster.run("local stop --dir .").expect_code(0);
+    let plan_era = |name: &str, arguments: &str| {
+        let command = format!("resume plan backup {arguments} --base {name} --output {name}.json");
+        cluster.run(&format!("{command} --json {CLUSTER}"))
+    };
+    let expected = cluster
+        .run("resume plan backup --base old --output old.json --json --cluster old.toml")
+        .expect_json(0)["base_height"]
+        .clone();
+    let plan = plan_era("accepted", "--accept-revoked-keys").expect_json(0);
+    assert_eq!(plan["base_height"], expected);
+    plan_era("refused", "").expect_error(2, "--accept-revoked-keys");
+}
+
+#[test]
+fn record_needs_operators_and_nodes_and_is_replaced_if_a_node_holds_more() {
+    let cluster = Fixture::start_cluster(4);
+    create_backup(&cluster);
+    send_transfer(&cluster, 3);
+    cluster.get_balance(2);
+    remove_directories(&cluster, &["node-2/data", "node-3/data"]);
+    cluster
+        .run(&format!(
+            "resume plan backup --base low --output low.json {CLUSTER}"
+        ))
+        .expect_code(0);
+    run_as_operator(&cluster, 1, "sign low.json").expect_code(0);
+    install_record(&cluster, "low", 3).expect_error(2, "1 valid operator signatures");
+    run_as_operator(&cluster, 2, "sign low.json").expect_code(0);
+    install_record(&cluster, "low", 3).expect_code(0);
+    cluster
+        .run("node run --config node-3/node.toml")
+        .expect_error(2, "has installed era 1");
+    for node in [0, 1] {
+        install_record(&cluster, "low", node).expect_error(1, "omits");
+    }
+    cluster
+        .run(&format!(
+            "resume start low.json low-3.json low-3.json low-3.json {CLUSTER}"
+        ))
+        .expect_error(2, "3 different nodes");
+
+    cluster.run(&format!("resume plan backup low-0.json.report low-1.json.report --era 2 --base high --output high.json {CLUSTER}")).expect_code(0);
+    for operator in [2, 3] {
+        run_as_operator(&cluster, operator, "sign high.json").expect_code(0);
+    }
+    for node in 0..4 {
+        install_record(&cluster, "high", node).expect_code(0);
+    }
+    install_record(&cluster, "low", 2).expect_error(2, "another record");
+    cluster
+        .run(&format!(
+            "resume start high.json high-0.json high-2.json high-3.json {CLUSTER}"
+        ))
+        .expect_code(0);
+    cluster.run("local start --dir .").expect_code(0);
+    verify_receipt(&cluster, 3).expect_code(0);
+    assert_eq!(cluster.get_balance(2), "1000003.00");
+}
+
+#[test]
+fn node_that_returns_from_the_old_era_stops_and_then_joins_without_its_later_blocks() {
+    let cluster = Fixture::start_cluster(4);
+    create_backup(&cluster);
+    send_transfer(&cluster, 3);
+    cluster.get_balance(2);
+    remove_directories(&cluster, &["node-1/data", "node-2/data", "node-3/data"]);
+    cluster.write_file("old.toml", &cluster.read_file("cluster.toml"));
+    cluster.write_file(
+        "node-0/old.toml",
+        &cluster
+            .read_file("node-0/node.toml")
+            .replace("cluster.toml", "old.toml"),
+    );
+    cluster
+        .run(&format!(
+            "resume plan backup --base low --output low.json {CLUSTER}"
+        ))
+        .expect_code(0);
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, "sign low.json").expect_code(0);
+    }
+    for node in 1..4 {
+        install_record(&cluster, "low", node).expect_code(0);
+    }
+    cluster
+        .run(&format!(
+            "resume start low.json low-1.json low-2.json low-3.json {CLUSTER}"
+        ))
+        .expect_code(0);
+    cluster
+        .run("node run --config node-0/node.toml")
+        .expect_error(2, "is from era 0");
+    let peer = NodeProcess::spawn(&cluster, 1);
+    let run = cluster.run("node run --config node-0/old.toml");
+    drop(peer);
+    assert!(
+        run.stderr.contains("resumed the ledger in era 1"),
+        "{run:#?}"
+    );
+
+    install_record(&cluster, "low", 0).expect_error(0, "rolled-back-");
+    cluster.run("local start --dir .").expect_code(0);
+    cluster.signal_node(2, Signal::KILL);
+    assert_eq!(send_transfer(&cluster, 3)["is_duplicate"], false);
+}
+
+/// The same steps before the era's start are those of the runbook.
+#[test]
+fn second_installation_of_a_record_does_not_start_its_era_again() {
+    let cluster = Fixture::start_cluster(4);
+    create_backup(&cluster);
+    let names = ["node-0/data", "node-1/data", "node-2/data", "node-3/data"];
+    remove_directories(&cluster, &names);
+    let old_file = cluster.read_file("cluster.toml");
+    (cluster.run(&format!(
+        "resume plan backup --base low --output low.json {CLUSTER}"
+    )))
+    .expect_code(0);
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, "sign low.json").expect_code(0);
+    }
+    (0..4).for_each(|node| drop(install_record(&cluster, "low", node).expect_code(0)));
+    let start = format!("resume start low.json low-0.json low-1.json low-2.json {CLUSTER}");
+    cluster.run(&start).expect_code(0);
+    cluster.run("local start --dir .").expect_code(0);
+    send_transfer(&cluster, 3);
+    let new_file = cluster.read_file("cluster.toml");
+
+    // Nodes 0 and 1 lose their markers too, and the owners of the others still have the old file.
+    remove_directories(&cluster, &names);
+    for (node, file) in [
+        (0, &new_file),
+        (1, &new_file),
+        (2, &old_file),
+        (3, &old_file),
+    ] {
+        if file == &new_file {
+            fs::remove_file(cluster.get_path(&format!("node-{node}/node.started"))).unwrap();
+        }
+        cluster.write_file("cluster.toml", file);
+        fs::remove_file(cluster.get_path(&format!("low-{node}.json"))).unwrap();
+        install_record(&cluster, "low", node).expect_code(0);
+    }
+    cluster.write_file("cluster.toml", &new_file);
+    let _processes = [0, 1, 2, 3].map(|node| NodeProcess::spawn(&cluster, node));
+    wait_until("every node runs", || {
+        let nodes = cluster.get_status()["nodes"].take();
+        (nodes.as_array()).is_some_and(|nodes| nodes.iter().all(|node| !node["role"].is_null()))
+    });
+    (cluster.run_as_bank(1, "account balance --timeout 5s")).expect_code(3);
+    assert_eq!(
+        cluster.get_status()["problems"][0]["kind"],
+        "awaiting_ledger"
+    );
+}
