@@ -80,3 +80,32 @@ they verified 800 batches/s at 120,000/s, and the others 270 to 490.
 
 **A wrong guess.** Eight spinning processes lose at most 0.8 cores to the hypervisor, so the stolen time seemed to be the cost of waking idle virtual processors.
 With spinners at idle priority beside the nodes, the worst node lost 1.7 cores instead of 4.3 and the p99 fell to 3.1–11.2 s, but the p50 stayed at 1.1 s. So stolen time makes the tail, and not the collapse.
+
+## 2f6d194
+
+**The question.** What limits the cluster once batches are decoded on link threads, signatures are checked with SIMD, and a block is executed in three stages?
+
+One run each, on another set of machines. Three of its nodes lost 3 to 4.4 cores in most runs.
+
+| offered/s | ordered/s | p50, ms | p99, ms | longest | lateness | replacements |
+|---|---|---|---|---|---|---|
+| **250,000** | 250,000 | 270–301 | 422–647 | 990 | 2–13 | 0 |
+| 250,000, 45% from one bank | 251,000 | 254–288 | 307–646 | 967 | 1–10 | 0 |
+| 350,000 | 360,000, repeats included | 346–413 | 797–1,901 | 2,683 | 1–29 | 0 |
+| 450,000 | 384,000, repeats included | 1,293–1,652 | 17,218–22,030 | 24,865 | 15–213 | 0 |
+| 150,000; the master's site is killed | | 485–545 | 1,272–2,347 | 2,896 | 9–118 | 1 |
+| 150,000; four leaders in a row censor one bank | | 256–285 | 547–1,699 | 2,066 | 2–60 | 4 |
+
+| 250,000/s | limit, half | half of the nodes | 90% | last | last nodes |
+|---|---|---|---|---|---|
+| received | 24 | 35 / 65 | 53 / 109 | 70 / 177 | 11 (41%), 3 (25%) |
+| stored | 24 | 43 / 81 | 99 / 302 | 151 / 394 | 11 (45%), 7 (34%) |
+| certified | 50 | 92 / 210 | 111 / 229 | 132 / 259 | 11 (50%), 7 (23%) |
+| proposed | 70 | 121 / 240 | 144 / 273 | 164 / 311 | 11 (64%), 7 (24%) |
+| committed | 129 | 220 / 340 | 251 / 419 | 284 / 470 | 11 (51%), 7 (29%) |
+| executed | 129 | 234 / 362 | 335 / 605 | 419 / 722 | 11 (52%), 7 (38%) |
+| f+1 replies at the entry node | 148 | 253 / 402 | | | |
+
+Nodes 11, 7 and 3 lost 4.3, 4.4 and 3.3 cores. The others computed on 2.3 to 3.2 cores and had 2.1 to 4.0 idle. At 350,000/s a transfer costs a node 9.3 µs:
+`verify` 2.7, `banks` 1.4, `links` 1.2, `core` 0.9, `execute` 0.85, `seal` 0.85, the indexes and history 0.5, `commit` 0.4, `prepare` 0.35.
+No thread is over 41% busy, but `core` and `commit` wait for a processor as long as they run. Above 350,000/s the slow machines fall behind, and the loop of resends starts again.
