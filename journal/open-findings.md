@@ -75,7 +75,6 @@ The expected failures of overload and outages with the real client are in `real-
 
 These have no test.
 
-- Rounds of 1,024 signatures exceed `MAX_SPARE_SIGNATURE_COUNT` (512) sooner, which can delay the substitution of hostile verifiers.
 - An operator's query that meets a damaged run of the id index is refused as not ready, and starts no rebuild.
 - 2f+1 lists from only hostile and lagging nodes end the comparison of updates.
 - A peer that delays its handshake gets up to 20 s for each response in a repair. A peer link below about 1.7 kB/s closes as silent, since a TLS record has 16 KiB.

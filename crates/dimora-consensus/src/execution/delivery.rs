@@ -233,6 +233,7 @@ impl Delivery {
             self.agreed_height = height;
         }
         self.tip = block.proposal.tip();
+        lanes.record_block(&block);
         self.retain_recent(&block, lanes);
         outbox.writes_mut().blocks.push(block.clone());
         Ok(Some(block))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Cut, SignedBatch};
+use dimora_types::{Block, Cut, SignedBatch};
 
 use super::Lanes;
 use super::lane::get_uncommitted_limit;
@@ -64,6 +64,11 @@ impl Lanes {
             batches
         });
         lane_batches.collect()
+    }
+
+    /// Notes the block of a delivered cut, from which the verifiers are balanced.
+    pub fn record_block(&mut self, block: &Block) {
+        self.verifier.record_block(block);
     }
 
     /// Returns the batches of the epochs that the last delivered cut has ended.

@@ -21,7 +21,8 @@ fn overload_of_batched_transfers_spares_small_banks() {
     check_small_banks(&simulation, from_s(1));
 }
 
-/// The master's primary verifies every lane, and overloaded nodes no longer substitute for it.
+/// The master's primary verifies every lane until their rates are measured, and overloaded nodes do not
+/// substitute for it.
 #[test]
 #[should_panic(expected = "requests/s settle")]
 fn three_times_the_capacity_of_the_verifiers_keeps_the_throughput() {

@@ -10,3 +10,4 @@ mod lane_isolation;
 pub mod overload;
 pub mod real_clients;
 pub mod repair_traffic;
+mod verifiers;

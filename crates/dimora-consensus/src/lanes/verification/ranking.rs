@@ -1,0 +1,175 @@
+//! Ranks the nodes as verifiers of each lane. The first f+1 that vote verify it.
+//!
+//! An ack from the owner's region or from the master primary's reaches that primary without a detour,
+//! so those regions come first, and among equals the node with the least load. Only a node that would
+//! exceed the load limit gives way to a more distant one.
+//!
+//! The rankings depend only on what all nodes agree on. A node that disagrees costs a substitute.
+
+use std::cmp::Reverse;
+
+use dimora_types::{Committee, NodeId};
+
+/// In thousands of signatures per second: one or two cores without SIMD. Up to this load, a detour of
+/// 10 to 25 ms costs more than the imbalance.
+const MIN_LOAD_LIMIT: u64 = 150;
+
+/// Above [`MIN_LOAD_LIMIT`], the limit is this percentage of the mean load.
+const LOAD_LIMIT_PERCENT: u64 = 110;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Location {
+    OwnerRegion,
+    PrimaryRegion,
+    Elsewhere,
+}
+
+/// Returns a ranking of all nodes per lane, which starts with its owner. `rates` are by lane, in
+/// thousands of requests per second.
+pub fn rank_verifiers(committee: &Committee, primary: NodeId, rates: &[u64]) -> Vec<Vec<NodeId>> {
+    let verifier_count = committee.weak_quorum();
+    let total_load = rates.iter().sum::<u64>() * verifier_count as u64;
+    let mean_load = total_load / committee.node_count() as u64;
+    let load_limit = (mean_load * LOAD_LIMIT_PERCENT / 100).max(MIN_LOAD_LIMIT);
+
+    let mut owners: Vec<_> = committee.nodes().collect();
+    owners.sort_by_key(|owner| Reverse(rates[owner.index()]));
+    let mut rankings = vec![Vec::new(); owners.len()];
+    let mut loads = rates.to_vec();
+    for owner in owners {
+        let rate = rates[owner.index()];
+        let mut candidates = list_candidates(committee, owner, primary, rate);
+        // Lanes under 1,000 requests/s ignore the loads, or all of them would choose the same nodes.
+        if rate > 0 {
+            candidates.sort_by_key(|(node, location)| {
+                let load = loads[node.index()];
+                let excess = (load + rate).saturating_sub(load_limit);
+                (excess, *location, load)
+            });
+        }
+        let peers = candidates.into_iter().map(|(node, _)| node);
+        let ranking: Vec<_> = [owner].into_iter().chain(peers).collect();
+        for node in &ranking[1..verifier_count] {
+            loads[node.index()] += rate;
+        }
+        rankings[owner.index()] = ranking;
+    }
+    rankings
+}
+
+/// Returns the nodes other than `owner`. Each lane starts elsewhere in a location, which spreads the
+/// lanes whose rates are unknown.
+fn list_candidates(
+    committee: &Committee,
+    owner: NodeId,
+    primary: NodeId,
+    rate: u64,
+) -> Vec<(NodeId, Location)> {
+    let peers = committee.nodes().filter(|node| *node != owner);
+    let (mut near_owner, mut others): (Vec<_>, Vec<_>) =
+        peers.partition(|node| committee.is_same_region(*node, owner));
+    let next_index = near_owner.partition_point(|node| *node < owner);
+    near_owner.rotate_left(next_index);
+
+    let is_near_primary = |node: &NodeId| committee.is_same_region(*node, primary);
+    let primary_region_size = others.iter().copied().filter(is_near_primary).count();
+    // A primary that is alone in its region would verify every lane. So it takes only light lanes,
+    // and only if they then need no other verifier outside their own region.
+    let is_last_verifier = near_owner.len() + 1 >= committee.max_faulty();
+    let prefers_primary_region = primary_region_size > 1 || (rate == 0 && is_last_verifier);
+    let mut near_primary: Vec<_> = others
+        .extract_if(.., |node| prefers_primary_region && is_near_primary(node))
+        .collect();
+    for group in [&mut near_primary, &mut others] {
+        let first_index = owner.index().checked_rem(group.len());
+        group.rotate_left(first_index.unwrap_or(0));
+    }
+    let groups = [
+        (near_owner, Location::OwnerRegion),
+        (near_primary, Location::PrimaryRegion),
+        (others, Location::Elsewhere),
+    ];
+    (groups.into_iter())
+        .flat_map(|(nodes, location)| nodes.into_iter().map(move |node| (node, location)))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{Digest, SecretKey};
+
+    use super::*;
+
+    const REFERENCE_REGIONS: &str = "aaaabbbcccddd";
+    /// The lanes' shares in a run with Zipf banks, in percent.
+    const SHARES: [u64; 13] = [3, 3, 10, 9, 9, 11, 5, 10, 9, 6, 8, 15, 2];
+
+    /// Each character of `regions` is one node's region.
+    fn create_committee(regions: &str) -> Committee {
+        let create_node = |index: usize| {
+            let key = SecretKey::from_seed([index as u8; 32]).public_key();
+            (key, &regions[index..=index])
+        };
+        let nodes: Vec<_> = (0..regions.len()).map(create_node).collect();
+        Committee::new(Digest::default(), &nodes).unwrap()
+    }
+
+    /// Returns the greatest sum of `weights`, by lane, that one node verifies.
+    fn find_max_load(regions: &str, primary: u8, rates: &[u64], weights: &[u64]) -> u64 {
+        let committee = create_committee(regions);
+        let rankings = rank_verifiers(&committee, NodeId(primary), rates);
+        let mut loads = vec![0; regions.len()];
+        for (owner, mut ranking) in committee.nodes().zip(rankings) {
+            assert_eq!(ranking[0], owner);
+            for node in &ranking[..committee.weak_quorum()] {
+                loads[node.index()] += weights[owner.index()];
+            }
+            ranking.sort();
+            assert!(ranking.into_iter().eq(committee.nodes()));
+        }
+        loads.into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn below_the_limit_only_the_regions_of_the_owner_and_the_primary_verify() {
+        let committee = create_committee(REFERENCE_REGIONS);
+        for primary in committee.nodes() {
+            for rates in [[0; 13], SHARES] {
+                let rankings = rank_verifiers(&committee, primary, &rates);
+                for (owner, ranking) in committee.nodes().zip(rankings) {
+                    let is_near = |node: &NodeId| {
+                        committee.is_same_region(*node, owner)
+                            || committee.is_same_region(*node, primary)
+                    };
+                    let near_count = committee.nodes().filter(is_near).count();
+                    assert!(ranking[..near_count.min(5)].iter().all(is_near));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn at_a_high_load_no_node_is_far_above_the_mean_of_38_percent() {
+        let one_busy_lane = [45, 5, 5, 5, 5, 5, 5, 5, 4, 4, 4, 4, 4];
+        for regions in [REFERENCE_REGIONS, "abcdefghijklm", "aaaaaaaaaaaaa"] {
+            for primary in 0..13 {
+                for (shares, limit_percent) in [(SHARES, 45), (one_busy_lane, 50)] {
+                    let rates = shares.map(|share| share * 5);
+                    let percent = find_max_load(regions, primary, &rates, &shares);
+                    assert!(
+                        percent <= limit_percent,
+                        "{percent}% in {regions}, {primary}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn with_one_node_per_region_every_node_verifies_as_many_busy_lanes() {
+        for (primary, rates) in (0..13).zip([[0; 13], [1; 13]].iter().cycle()) {
+            assert_eq!(find_max_load("abcdefghijklm", primary, rates, &[1; 13]), 5);
+        }
+        assert_eq!(find_max_load("abcd", 0, &[1; 4], &[1; 4]), 2);
+    }
+}

@@ -1,0 +1,128 @@
+//! Decides how many nodes verify a lane beyond its f+1 designated verifiers.
+//!
+//! A certificate waits for the slowest of those, so one slow machine would delay every lane that it
+//! verifies. But the usual reason for a late verifier is a lack of CPU, which substitutes make worse on
+//! a shared host. So they come in three steps: a few for a short lag, one per late verifier, and all nodes.
+
+use std::time::Duration;
+
+use dimora_types::{Height, NodeId};
+
+use crate::environment::Environment;
+use crate::lanes::Lane;
+use crate::peers::Peers;
+
+/// How long after a quorum has stored a batch a verifier lags, if it has not verified that batch. It
+/// is just under one tick. The batch may be certified, so a substitute stays while the lag lasts.
+const LAG_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// How long a substitute stays after the last lag.
+const LAG_SUBSTITUTE_DURATION: Duration = Duration::from_secs(2);
+
+/// How long a batch may be stored by a quorum and not certified before each late verifier gets a
+/// substitute. After twice this time every node verifies the lane.
+pub const VERIFIER_TIMEOUT: Duration = Duration::from_millis(75);
+
+/// How long those stay, so that a verifier that withholds its work delays the lane at most once in this time.
+const FALLBACK_DURATION: Duration = Duration::from_secs(10);
+
+/// Times one height of a lane until it is certified, and then the next one that it is given.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CertificationTimer(Option<(Height, Duration)>);
+
+impl CertificationTimer {
+    /// Returns the timed height and for how long it has waited.
+    pub fn update(&mut self, height: Height, lane: &Lane, uptime: Duration) -> (Height, Duration) {
+        self.0 = (self.0.or(Some((height, uptime))))
+            .filter(|(height, _)| *height > lane.certified().height);
+        self.0.map_or((height, Duration::ZERO), |(height, since)| {
+            (height, uptime - since)
+        })
+    }
+}
+
+/// A number of substitutes that only rises until it expires.
+#[derive(Clone, Copy, Debug, Default)]
+struct ExpiringCount {
+    count: usize,
+    expires_at: Duration,
+}
+
+impl ExpiringCount {
+    fn get_count(&self, uptime: Duration) -> usize {
+        if uptime < self.expires_at {
+            self.count
+        } else {
+            0
+        }
+    }
+
+    fn raise_count(&mut self, count: usize, duration: Duration, uptime: Duration) {
+        if count >= self.get_count(uptime) {
+            self.count = count;
+            self.expires_at = uptime + duration;
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Substitutes {
+    /// For a height that a quorum has stored.
+    stored_timer: CertificationTimer,
+    /// A height that a quorum had stored at that time, until the verifiers are compared with it.
+    lag_sample: Option<(Height, Duration)>,
+    last_sampled_height: Height,
+    for_lag: ExpiringCount,
+    for_timeout: ExpiringCount,
+}
+
+impl Substitutes {
+    pub fn get_count(&self, uptime: Duration) -> usize {
+        (self.for_lag.get_count(uptime)).max(self.for_timeout.get_count(uptime))
+    }
+
+    pub fn reset_timers(&mut self) {
+        self.stored_timer = CertificationTimer::default();
+        self.lag_sample = None;
+    }
+
+    /// Judges the `designated` verifiers of the lane of `owner` by their statements.
+    pub fn update_count(
+        &mut self,
+        env: &Environment,
+        lane: &Lane,
+        owner: NodeId,
+        designated: impl Iterator<Item = NodeId> + Clone,
+        peers: &Peers,
+    ) {
+        let uptime = env.uptime();
+        let count_late_verifiers = |height: Height| {
+            let is_late = |node: &NodeId| {
+                let statement = peers[*node].statement();
+                statement.is_none_or(|it| it.acks[owner.index()].verified_height < height)
+            };
+            designated.clone().filter(is_late).count()
+        };
+        let stored_height = (lane.find_stored_height(&env.committee)).max(lane.certified().height);
+
+        let is_due = |(_, since): &mut (Height, Duration)| uptime - *since >= LAG_TIMEOUT;
+        if let Some((height, _)) = self.lag_sample.take_if(is_due) {
+            // This adds less than half to the work, and nothing in a cluster of 4 nodes.
+            let count = count_late_verifiers(height).min(env.committee.max_faulty() / 2);
+            (self.for_lag).raise_count(count, LAG_SUBSTITUTE_DURATION, uptime);
+        }
+        if self.lag_sample.is_none() && stored_height > self.last_sampled_height {
+            self.lag_sample = Some((stored_height, uptime));
+            self.last_sampled_height = stored_height;
+        }
+
+        let (height, wait) = self.stored_timer.update(stored_height, lane, uptime);
+        if wait >= VERIFIER_TIMEOUT {
+            let count = match wait >= 2 * VERIFIER_TIMEOUT {
+                true => env.committee.node_count(),
+                false => count_late_verifiers(height),
+            };
+            (self.for_timeout).raise_count(count, FALLBACK_DURATION, uptime);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Which nodes check a lane's signatures, and what a slow or hostile one costs the banks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use dimora_consensus::{Effect, Input};
+use dimora_sim::adversary::{Behavior, Context};
+use dimora_sim::{Load, Simulation, SimulationConfig, Violation};
+use dimora_types::{BankId, NodeId, Operation, Query, SignedRequest, Submitter};
+
+use crate::support::*;
+
+/// Gives the core each result of a signature check `delay` later, and up to one tick more.
+struct DelayChecks {
+    delay: Duration,
+    results: VecDeque<(Duration, Input)>,
+}
+
+fn delay_checks(simulation: &Simulation, node: NodeId, delay: Duration) {
+    let results = VecDeque::new();
+    add_behavior(simulation, node, DelayChecks { delay, results });
+}
+
+impl Behavior for DelayChecks {
+    fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
+        if !matches!(input, Input::BatchVerified { .. }) {
+            return Some(input);
+        }
+        (self.results).push_back((context.now.uptime + self.delay, input));
+        None
+    }
+
+    fn handle_tick(&mut self, context: &mut Context) {
+        let uptime = context.now.uptime;
+        while let Some((_, input)) = self.results.pop_front_if(|(due_at, _)| *due_at <= uptime) {
+            context.inject_input(input);
+        }
+    }
+}
+
+/// Counts the signatures that the node checks in other nodes' lanes.
+struct CountChecks(Arc<AtomicUsize>);
+
+impl Behavior for CountChecks {
+    fn filter_effect(&mut self, effect: Effect, _: &mut Context) -> Option<Effect> {
+        if let Effect::VerifyBatch(batch) = &effect {
+            self.0.fetch_add(batch.requests().len(), Ordering::Relaxed);
+        }
+        Some(effect)
+    }
+}
+
+fn count_checks(simulation: &Simulation, node: NodeId) -> Arc<AtomicUsize> {
+    let count = Arc::new(AtomicUsize::new(0));
+    add_behavior(simulation, node, CountChecks(count.clone()));
+    count
+}
+
+/// Adds this many new requests to the node's lane at each tick, which is about every 20 ms.
+struct FillLane(usize);
+
+impl Behavior for FillLane {
+    fn handle_tick(&mut self, context: &mut Context) {
+        let identity = context.identity.clone();
+        for index in 0..self.0 {
+            let operation = Operation::Query {
+                nonce: (context.now.uptime.as_nanos() + index as u128).to_le_bytes(),
+                query: Query::Accounts,
+            };
+            let (era_id, submitter) = (identity.committee.era_id(), Submitter::Bank(BankId(1)));
+            let request = SignedRequest::sign(era_id, submitter, &identity.key, &operation);
+            context.inject_request(Arc::new(request.unwrap()));
+        }
+    }
+}
+
+/// Returns the waits of `count` requests to `node`, which are sent one after another.
+fn measure_waits(
+    simulation: &mut Simulation,
+    node: NodeId,
+    count: usize,
+) -> Result<Vec<Duration>, Violation> {
+    let measure_wait = |_| {
+        let (start, request) = (simulation.now(), simulation.submit_probe(node));
+        simulation.run_until(from_s(5), |it| !it.is_pending(&request))?;
+        Ok(simulation.now() - start)
+    };
+    (0..count).map(measure_wait).collect()
+}
+
+fn measure_mean_wait(simulation: &mut Simulation, node: NodeId) -> Result<Duration, Violation> {
+    let waits = measure_waits(simulation, node, 16)?;
+    Ok(waits.iter().sum::<Duration>() / waits.len() as u32)
+}
+
+#[test]
+fn verifier_that_lags_by_less_than_the_timeout_gets_a_substitute_while_it_lags() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 13).with_interval(from_ms(10)));
+    simulation.check_progress(from_s(5))?;
+    let owner = NodeId(7);
+    let usual_wait = measure_mean_wait(&mut simulation, owner)?;
+    // It is in the region of the owner, and its acks then come about 50 ms after the quorum's.
+    delay_checks(&simulation, NodeId(8), from_ms(65));
+    measure_waits(&mut simulation, owner, 1)?;
+    let wait = measure_mean_wait(&mut simulation, owner)?;
+    assert!(
+        wait < usual_wait + from_ms(15),
+        "{wait:?} against {usual_wait:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn punctual_verifiers_get_no_substitute() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 13).with_interval(from_ms(10)));
+    simulation.check_progress(from_s(5))?;
+    simulation.run_for(from_s(3))?;
+    let nodes: Vec<_> = simulation.committee().nodes().collect();
+    let counts: Vec<_> = (nodes.iter().map(|node| count_checks(&simulation, *node))).collect();
+    for node in &nodes {
+        measure_waits(&mut simulation, *node, 2)?;
+    }
+    let check_count: usize = counts.iter().map(|it| it.load(Ordering::Relaxed)).sum();
+    assert_eq!(
+        check_count,
+        2 * nodes.len() * simulation.committee().max_faulty()
+    );
+    Ok(())
+}
+
+/// Of the peers only node 2 finishes checks. It is the substitute for node 1 in lane 0, and always has
+/// more than 512 signatures of lane 1 outstanding.
+#[test]
+fn busy_node_substitutes_for_a_hostile_verifier() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4).with_interval(from_ms(10)));
+    simulation.check_progress(from_s(5))?;
+    let usual_wait = measure_mean_wait(&mut simulation, NodeId(0))?;
+    for node in [1, 3].map(NodeId) {
+        delay_checks(&simulation, node, from_s(60));
+    }
+    delay_checks(&simulation, NodeId(2), from_ms(15));
+    simulation.mark_faulty(NodeId(1));
+    add_behavior(&simulation, NodeId(1), FillLane(600));
+    simulation.run_for(from_ms(100))?;
+    let waits = measure_waits(&mut simulation, NodeId(0), 2)?;
+    assert!(
+        waits[0] < usual_wait + from_ms(250),
+        "{waits:?} against {usual_wait:?}"
+    );
+    Ok(())
+}
+
+/// Without rates, node 1 verifies lane 0 and owns the other busy lane, and nodes 2 and 3 have less to do.
+#[test]
+fn busy_lanes_move_to_idle_verifiers_without_a_delay() -> TestResult {
+    let mut config = SimulationConfig::new(1, 4).with_interval(from_ms(10));
+    config.topology.node_regions.fill(0);
+    let mut simulation = Simulation::new(config);
+    simulation.check_progress(from_s(5))?;
+    simulation.start_load(Load::new(400.0));
+    for node in [0, 1].map(NodeId) {
+        simulation.mark_faulty(node);
+        add_behavior(&simulation, node, FillLane(30));
+    }
+    let start = simulation.now();
+    simulation.run_until(from_s(30), |it| get_block_height(it, NodeId(3)) > 512)?;
+    simulation.run_for(from_ms(700))?;
+    let counts = [0, 1, 2, 3].map(|index| count_checks(&simulation, NodeId(index)));
+    simulation.run_for(from_s(1))?;
+    let is_busy = counts
+        .each_ref()
+        .map(|it| it.load(Ordering::Relaxed) > 1000);
+    assert_eq!(is_busy, [false, false, true, true], "{counts:?}");
+    let longest_wait = simulation.get_longest_wait_since(start);
+    assert!(longest_wait < from_ms(100), "{longest_wait:?}");
+    Ok(())
+}
