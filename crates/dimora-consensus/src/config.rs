@@ -25,8 +25,12 @@ pub struct Config {
     pub master_commit_interval: Duration,
     /// The least time between two batches that are not full.
     pub batch_interval: Duration,
-    /// The least time between two proposals of an instance.
+    /// The least time between two proposals of an instance. Voters limit a primary's rate by it, and a
+    /// primary is this fast while a peer's recovery waits for a number of proposals.
     pub proposal_interval: Duration,
+    /// The time between two proposals otherwise, if it is longer. Each of the master's costs every node
+    /// up to two statements, a block and a reply (journal/fewer-votes.md).
+    pub steady_proposal_interval: Duration,
     /// The period of the watchdog and of the checks for missing data.
     pub tick_interval: Duration,
     /// The period of progress announcements.
@@ -55,6 +59,7 @@ impl Default for Config {
             master_commit_interval: Duration::ZERO,
             batch_interval: Duration::from_millis(4),
             proposal_interval: Duration::from_millis(10),
+            steady_proposal_interval: Duration::from_millis(20),
             tick_interval: Duration::from_millis(25),
             progress_interval: Duration::from_millis(50),
             heartbeat_interval: Duration::from_secs(1),

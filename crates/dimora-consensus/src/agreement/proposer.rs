@@ -30,8 +30,8 @@ pub struct ProposalPacing {
 
 pub struct Proposer {
     policy: Option<Box<dyn CutPolicy>>,
-    /// When each instance may next propose.
-    ready_at: Vec<Duration>,
+    /// When this node last proposed in each instance, or found nothing to propose.
+    proposed_at: Vec<Option<Duration>>,
     /// The uptime at which the clock reaches the time of this node's last master proposal.
     dated_at: Duration,
 }
@@ -40,7 +40,7 @@ impl Proposer {
     pub fn new(instance_count: usize, policy: Option<Box<dyn CutPolicy>>) -> Self {
         Self {
             policy,
-            ready_at: vec![Duration::ZERO; instance_count],
+            proposed_at: vec![None; instance_count],
             dated_at: Duration::ZERO,
         }
     }
@@ -66,14 +66,9 @@ impl Proposer {
             || pacing.has_unchecked_statements
             || instance.get_required_heights(parent.height).is_some()
             || env.are_heartbeats_requested;
-        let pause = if instance.id().is_master() {
-            pacing
-                .master_interval
-                .saturating_sub(env.config.proposal_interval)
-        } else {
-            Duration::ZERO
-        };
-        has_work.then(|| self.ready_at[instance.id().index()] + pause)
+        let interval = get_interval(env, instance.id(), pacing);
+        let proposed_at = self.proposed_at[instance.id().index()];
+        has_work.then(|| proposed_at.map_or(Duration::ZERO, |at| at + interval))
     }
 
     /// Does nothing before the instance's deadline.
@@ -90,7 +85,7 @@ impl Proposer {
         if deadline.is_none_or(|deadline| deadline > env.uptime()) {
             return;
         }
-        self.ready_at[instance.id().index()] = env.uptime() + env.config.proposal_interval;
+        self.proposed_at[instance.id().index()] = Some(env.uptime());
         if let Some(time) = self.choose_time(env, instance.id(), pacing.sync_duration, peers)
             && let Some(proposal) = self.build_proposal(env, instance, time, lanes)
         {
@@ -159,6 +154,18 @@ impl Proposer {
     }
 }
 
+/// Returns the time between two proposals of instance `id`.
+fn get_interval(env: &Environment, id: InstanceId, pacing: ProposalPacing) -> Duration {
+    let mut interval = env.config.proposal_interval;
+    if !env.are_heartbeats_requested {
+        interval = interval.max(env.config.steady_proposal_interval);
+    }
+    if id.is_master() {
+        interval = interval.max(pacing.master_interval);
+    }
+    interval
+}
+
 /// Moves each lane of `parent` up to its certified tip at `heights`. No lane moves backwards.
 fn extend_cut(parent: &Cut, heights: &[Height], lanes: &Lanes) -> Cut {
     let tips = parent.0.iter().enumerate().map(|(index, parent_tip)| {
@@ -174,4 +181,28 @@ fn can_cover(parent: &Cut, required_heights: &[Height], lanes: &Lanes) -> bool {
     required_heights.iter().enumerate().all(|(index, height)| {
         lanes[index].certified().height.max(parent.0[index].height) >= *height
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::NodeId;
+
+    use super::*;
+    use crate::testing::{create_environment, from_ms};
+
+    #[test]
+    fn recovery_speeds_up_every_instance_and_a_late_commit_slows_only_the_master() {
+        let mut env = create_environment(NodeId(0), 4);
+        let get_intervals = |env: &Environment, master_interval_ms| {
+            let pacing = ProposalPacing {
+                master_interval: from_ms(master_interval_ms),
+                ..ProposalPacing::default()
+            };
+            [InstanceId::MASTER, InstanceId(1)].map(|id| get_interval(env, id, pacing))
+        };
+        assert_eq!(get_intervals(&env, 0), [from_ms(20), from_ms(20)]);
+        env.are_heartbeats_requested = true;
+        assert_eq!(get_intervals(&env, 0), [from_ms(10), from_ms(10)]);
+        assert_eq!(get_intervals(&env, 50), [from_ms(50), from_ms(10)]);
+    }
 }

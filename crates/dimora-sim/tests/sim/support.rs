@@ -35,6 +35,14 @@ pub fn build_small_config(seed: u64, node_count: usize) -> SimulationConfig {
     config
 }
 
+/// Returns the production configuration with the primaries at their greatest rate of 100 proposals
+/// per second, for a test that needs a number of blocks within a time.
+pub fn build_fast_block_config(seed: u64, node_count: usize) -> SimulationConfig {
+    let mut config = SimulationConfig::new(seed, node_count);
+    config.consensus.steady_proposal_interval = config.consensus.proposal_interval;
+    config
+}
+
 /// Returns a cluster that has served every kind of operation for one second, and its load.
 pub fn start_cluster(config: SimulationConfig) -> Result<(Simulation, LoadId), Violation> {
     let mut simulation = Simulation::new(config);

@@ -85,9 +85,19 @@ fn run_cold_cluster(
 
 #[test]
 fn cold_primary_hands_over_before_it_is_replaced() -> TestResult {
-    let simulation = run_cold_nodes(&[0], 10)?;
+    let simulation = run_cold_cluster(build_fast_block_config(1, 4), &[0], 10)?;
     assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
     assert!(simulation.get_longest_wait() < from_s(1));
+    Ok(())
+}
+
+/// At the steady rate of proposals the primary does not fall two windows behind within the period.
+#[test]
+fn cold_primary_that_still_votes_delays_no_bank() -> TestResult {
+    let simulation = run_cold_nodes(&[0], 10)?;
+    assert_eq!(list_rules(&simulation), []);
+    let wait = simulation.get_longest_wait();
+    assert!(wait < from_s(1), "{wait:?}");
     Ok(())
 }
 
@@ -106,7 +116,7 @@ fn cold_quorum_ends_no_view_and_answers_every_request_once_it_is_warm() -> TestR
 #[test]
 fn cold_primary_does_not_hand_over_to_equally_cold_nodes() -> TestResult {
     for percent in [10, 25] {
-        let mut config = SimulationConfig::new(1, 4);
+        let mut config = build_fast_block_config(1, 4);
         config.consensus.proposal_window = 32;
         let simulation = run_cold_cluster(config, &[0, 1, 2, 3], percent)?;
         let mut events = simulation.record().events.iter();

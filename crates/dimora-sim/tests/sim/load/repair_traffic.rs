@@ -192,7 +192,8 @@ impl Behavior for DropPrimaryBatches {
 
 #[test]
 fn ranges_of_blocks_omit_the_batches_that_a_node_holds() -> TestResult {
-    let (mut simulation, node) = (Simulation::new(SimulationConfig::new(1, 4)), NodeId(3));
+    let mut simulation = Simulation::new(build_fast_block_config(1, 4));
+    let node = NodeId(3);
     simulation.start_load(Load::new(500.0));
     simulation.run_for(from_s(1))?;
     let counts = CountBatches::default();

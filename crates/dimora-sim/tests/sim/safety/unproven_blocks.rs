@@ -160,6 +160,7 @@ impl Behavior for StripCertificates {
 fn node_crosses_thousands_of_blocks_without_a_certificate() -> TestResult {
     let mut config = build_small_config(4, 4).with_interval(from_ms(10));
     config.consensus.proposal_interval = from_ms(10);
+    config.consensus.steady_proposal_interval = from_ms(10);
     let (mut simulation, load) = start_cluster(config)?;
     let node = NodeId(3);
     simulation.stop_load(load);
