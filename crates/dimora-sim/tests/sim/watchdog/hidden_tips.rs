@@ -53,7 +53,9 @@ impl HideTips {
             return;
         };
         let mut statements = self.statements.clone();
-        statements.push(context.identity.sign(statements[0].content().clone()));
+        let mut hidden = statements[0].content().clone();
+        hidden.acks[PRIMARY.index()] = build_ack(hidden.acks[PRIMARY.index()].stored);
+        statements.push(context.identity.sign(hidden));
         let descendants = self.batches[height as usize..].iter();
         let lanes = vec![LaneProof {
             lane: PRIMARY,
@@ -110,8 +112,14 @@ impl Behavior for HideTips {
         };
         match message {
             PeerMessage::Statement(statement) => {
-                let tip = statement.acks[PRIMARY.index()].stored;
-                if self.batches.last().is_some_and(|batch| batch.tip() == tip)
+                let ack = statement.acks[PRIMARY.index()];
+                // The certificate needs the first holder's verification, which can follow its ack.
+                let is_complete = *from != HOLDERS[0] || ack == build_ack(ack.stored);
+                if self
+                    .batches
+                    .last()
+                    .is_some_and(|batch| batch.tip() == ack.stored)
+                    && is_complete
                     && self.statements.iter().all(|it| it.signer() != *from)
                 {
                     self.statements.push(statement.clone());

@@ -19,7 +19,7 @@ const SCALE: usize = 100;
 const PEER_BYTES_PER_S: u32 = 125_000_000 / 12 / SCALE as u32;
 /// Its home node is node 5, which is not the master's primary.
 const BUSY_BANK: BankId = BankId(5);
-/// About 150 kB/s.
+/// About 150 kB/s, and 117 kB/s in batches.
 const BUSY_REQUESTS_PER_S: f64 = 1000.0;
 
 fn start_cluster(entry_node_bytes_per_s: usize) -> Result<Simulation, Violation> {
@@ -82,12 +82,12 @@ fn busy_bank_uses_f_plus_1_lanes_and_a_small_bank_one() -> TestResult {
     Ok(())
 }
 
-/// The control: these links do limit the bank.
+/// The control: these links do limit the bank. It exceeds them by an eighth, so the queue grows slowly.
 #[test]
 fn one_entry_node_cannot_relay_the_busy_bank() -> TestResult {
     let mut simulation = start_cluster(usize::MAX)?;
     let start = simulation.now();
-    simulation.run_for(from_s(4))?;
+    simulation.run_for(from_s(10))?;
     let wait = simulation.get_longest_wait_since(start);
     assert!(wait > from_s(1), "{wait:?}");
     Ok(())
