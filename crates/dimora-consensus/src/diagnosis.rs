@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dimora_types::{NodeId, Problem, Progress, RuleVersion};
+use dimora_types::{Height, NodeId, Problem, Progress, RuleVersion};
 
 use crate::api::{Event, HaltReason};
 use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::sync::Synchronizer;
 use crate::tally::find_nth_highest;
+use crate::timers::ConditionTimer;
 
 /// A condition is a problem once it has lasted this long. After a pause, for instance, the queued
 /// announcements make every peer's clock look slow.
@@ -28,13 +29,20 @@ struct Condition {
     is_reported: bool,
 }
 
-/// The conditions as of the last tick, by kind and node.
 #[derive(Debug, Default)]
-pub struct Diagnosis(BTreeMap<(&'static str, NodeId), Condition>);
+pub struct Diagnosis {
+    /// The conditions as of the last tick, by kind and node.
+    conditions: BTreeMap<(&'static str, NodeId), Condition>,
+    /// A committed height that is in the log of neither this node nor 2f peers.
+    unlogged_height: ConditionTimer<Height>,
+}
 
 impl Diagnosis {
     pub fn list_problems(&self) -> Vec<Problem> {
-        let reported = self.0.values().filter(|condition| condition.is_reported);
+        let reported = self
+            .conditions
+            .values()
+            .filter(|condition| condition.is_reported);
         reported.map(|condition| condition.problem).collect()
     }
 
@@ -46,8 +54,9 @@ impl Diagnosis {
         outbox: &mut Outbox,
     ) {
         let uptime = local.env.uptime();
-        let previous = std::mem::take(&mut self.0);
-        for (node, problem) in find_conditions(local, synchronizer) {
+        let previous = std::mem::take(&mut self.conditions);
+        let is_block_lost = self.poll_lost_block(local);
+        for (node, problem) in find_conditions(local, synchronizer, is_block_lost) {
             let key = (problem.kind(), node);
             let known = previous.get(&key);
             let since = known.map_or(uptime, |condition| condition.since);
@@ -55,7 +64,7 @@ impl Diagnosis {
             if is_reported && known.is_some_and(|condition| !condition.is_reported) {
                 outbox.report(Event::ProblemFound(problem));
             }
-            self.0.insert(
+            self.conditions.insert(
                 key,
                 Condition {
                     problem,
@@ -65,6 +74,22 @@ impl Diagnosis {
             );
         }
         check_rule_version(local, outbox);
+    }
+
+    /// Returns true if a committed block stays out of the logs of this node and of 2f peers, while this
+    /// node gets no block. Restores that keep the journals can leave a block in none but the replaced
+    /// directories. A log's last blocks may then be unprovable, so the logs need not end at one height.
+    fn poll_lost_block(&mut self, local: LocalState) -> bool {
+        let LocalState { env, execution, .. } = local;
+        let is_unlogged = |height: &Height| {
+            let lacking_count = count_claims(local, |it| it.block_height < *height);
+            local.delivery().height() < *height && lacking_count + 1 >= env.committee.quorum()
+        };
+        let committed_height = local.delivery().committed_height();
+        (self.unlogged_height).update_subject(committed_height, is_unlogged, env.uptime());
+        self.unlogged_height.get_elapsed(env.uptime()) >= DELIVERY_TIMEOUT
+            && !execution.is_busy(env, local.lanes)
+            && env.uptime() >= execution.delivered_at() + DELIVERY_TIMEOUT
     }
 }
 
@@ -88,7 +113,11 @@ fn count_claims(local: LocalState, is_claimed: impl Fn(&Progress) -> bool) -> us
 }
 
 /// Returns each condition that holds now, with the node that it is about.
-fn find_conditions(local: LocalState, synchronizer: &Synchronizer) -> Vec<(NodeId, Problem)> {
+fn find_conditions(
+    local: LocalState,
+    synchronizer: &Synchronizer,
+    is_block_lost: bool,
+) -> Vec<(NodeId, Problem)> {
     let LocalState { env, peers, .. } = local;
     let mut conditions = Vec::new();
 
@@ -110,7 +139,7 @@ fn find_conditions(local: LocalState, synchronizer: &Synchronizer) -> Vec<(NodeI
         conditions.push((node, Problem::DuplicateProcess { node }));
     }
 
-    if is_next_block_pruned(local, synchronizer) || is_next_block_lost(local) {
+    if is_next_block_pruned(local, synchronizer) || is_block_lost {
         let height = local.delivery().height() + 1;
         conditions.push((env.node, Problem::BlockUnavailable { height }));
     }
@@ -124,16 +153,4 @@ fn is_next_block_pruned(local: LocalState, synchronizer: &Synchronizer) -> bool 
     let pruned_count = count_claims(local, |it| it.first_block_height > next_height);
     pruned_count >= local.env.committee.weak_quorum()
         && synchronizer.block_sync().has_received_nothing()
-}
-
-/// Returns true if the next block is committed, and stays out of the logs of this node and of 2f peers.
-/// Restores that keep the journals can leave a block in none but the replaced directories.
-fn is_next_block_lost(local: LocalState) -> bool {
-    let LocalState { env, execution, .. } = local;
-    let height = local.delivery().height();
-    let is_overdue = local.delivery().committed_height() > height
-        && !execution.is_busy(env, local.lanes)
-        && env.uptime() >= execution.delivered_at() + DELIVERY_TIMEOUT;
-    let lacking_count = count_claims(local, |it| it.block_height <= height);
-    is_overdue && lacking_count + 1 >= env.committee.quorum()
 }

@@ -35,8 +35,16 @@ fn start_with_journal(
 /// Every node goes back to an earlier log, so only the replaced disks hold the later blocks.
 #[test]
 fn stall_without_the_later_blocks_is_named_and_ends_on_the_replaced_disks() -> TestResult {
-    for stall_s in [15, 60] {
+    for (stall_s, is_one_log_shorter) in [(15, false), (60, false), (15, true)] {
         let (mut simulation, _) = start_cluster(build_small_config(1, 4))?;
+        // The last block of the longer logs has no certificate yet, so the other node cannot adopt it.
+        let get_lead = |it: &Simulation| {
+            let heights = [0, 1, 2].map(|node| get_block_height(it, NodeId(node)));
+            heights.map(|height| height.saturating_sub(get_block_height(it, NodeId(3))))
+        };
+        if is_one_log_shorter {
+            assert!(simulation.run_until(from_s(5), |it| get_lead(it) == [1; 3])?);
+        }
         let nodes = [0, 1, 2, 3].map(NodeId);
         let backups = nodes.map(|node| simulation.get_disk(node).fork_disk());
         simulation.run_for(from_s(stall_s / 5))?;
