@@ -2,11 +2,12 @@
 //! certificate needs f+1 verifiers.
 //!
 //! A lane's verifiers are the first voting nodes of its ranking: f+1 designated ones, and substitutes
-//! while those fall behind.
+//! while those fall behind. One whose checks come too late withdraws.
 
 mod lane_rates;
 mod ranking;
 mod substitutes;
+mod withdrawal;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::peers::Peers;
 use lane_rates::LaneRates;
 use ranking::rank_verifiers;
 use substitutes::{CertificationTimer, Substitutes, VERIFIER_TIMEOUT};
+use withdrawal::Withdrawal;
 
 /// A node is no substitute while it is behind with its own checks: while the oldest has waited for
 /// this long, which is several rounds on any machine, and at least this many are outstanding.
@@ -43,6 +45,7 @@ struct LaneDuty {
     is_verifier: bool,
     handover_until: Duration,
     substitutes: Substitutes,
+    withdrawal: Withdrawal,
     /// For a height that this node has acked.
     acked_timer: CertificationTimer,
     /// When the driver got each batch that it has not answered for, oldest first.
@@ -132,12 +135,25 @@ impl Verifier {
             let own_rank = candidates.take_while(|node| *node != env.node).count();
             duty.is_designated = own_rank < designated_count;
             let is_substitute = own_rank < designated_count + duty.substitutes.get_count(uptime);
+            let mut has_duty = duty.is_designated
+                || uptime < duty.handover_until
+                || (is_substitute && !has_backlog);
+            // A light lane costs too little to risk a delay.
+            let is_busy = self.ranked_rates[owner.index()] > 0;
+            if has_duty && is_busy && !duty.substitutes.is_lane_waiting() {
+                let own_statement = peers[env.node].statement();
+                let verified_height =
+                    own_statement.map_or(0, |it| it.acks[owner.index()].verified_height);
+                let certified_height = lane.certified().height;
+                has_duty =
+                    !(duty.withdrawal).update_state(certified_height, verified_height, uptime);
+            } else {
+                duty.withdrawal.cancel();
+            }
             let acked_height = lane.own_ack().stored.height;
             let (_, ack_wait) = duty.acked_timer.update(acked_height, lane, uptime);
             duty.is_verifier = env.config.verification == VerificationPolicy::All
-                || duty.is_designated
-                || uptime < duty.handover_until
-                || (is_substitute && !has_backlog)
+                || has_duty
                 || ack_wait >= STARVATION_TIMEOUT;
         }
     }

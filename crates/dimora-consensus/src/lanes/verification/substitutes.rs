@@ -72,6 +72,8 @@ pub struct Substitutes {
     /// A height that a quorum had stored at that time, until the verifiers are compared with it.
     lag_sample: Option<(Height, Duration)>,
     last_sampled_height: Height,
+    /// For how long the height of `stored_timer` has waited for its certificate.
+    certificate_wait: Duration,
     for_lag: ExpiringCount,
     for_timeout: ExpiringCount,
 }
@@ -79,6 +81,11 @@ pub struct Substitutes {
 impl Substitutes {
     pub fn get_count(&self, uptime: Duration) -> usize {
         (self.for_lag.get_count(uptime)).max(self.for_timeout.get_count(uptime))
+    }
+
+    /// Returns true if a batch that a quorum has stored has lacked verifiers for a tick.
+    pub fn is_lane_waiting(&self) -> bool {
+        self.certificate_wait >= LAG_TIMEOUT
     }
 
     pub fn reset_timers(&mut self) {
@@ -117,6 +124,7 @@ impl Substitutes {
         }
 
         let (height, wait) = self.stored_timer.update(stored_height, lane, uptime);
+        self.certificate_wait = wait;
         if wait >= VERIFIER_TIMEOUT {
             let count = match wait >= 2 * VERIFIER_TIMEOUT {
                 true => env.committee.node_count(),

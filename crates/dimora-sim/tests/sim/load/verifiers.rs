@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Effect, Input};
 use dimora_sim::adversary::{Behavior, Context};
-use dimora_sim::{Load, Simulation, SimulationConfig, Violation};
+use dimora_sim::{Fault, Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{BankId, NodeId, Operation, Query, SignedRequest, Submitter};
 
 use crate::support::*;
@@ -175,5 +175,49 @@ fn busy_lanes_move_to_idle_verifiers_without_a_delay() -> TestResult {
     assert_eq!(is_busy, [false, false, true, true], "{counts:?}");
     let longest_wait = simulation.get_longest_wait_since(start);
     assert!(longest_wait < from_ms(100), "{longest_wait:?}");
+    Ok(())
+}
+
+#[test]
+fn slow_verifier_of_a_busy_lane_withdraws_until_it_is_fast_again() -> TestResult {
+    let mut config = SimulationConfig::new(1, 7).with_interval(from_ms(10));
+    config.topology.node_regions.fill(0);
+    let mut simulation = Simulation::new(config);
+    simulation.check_progress(from_s(5))?;
+    let (owner, verifier) = (NodeId(0), NodeId(1));
+    simulation.start_load(Load::new(400.0));
+    simulation.mark_faulty(owner);
+    add_behavior(&simulation, owner, FillLane(25));
+    simulation.run_until(from_s(30), |it| get_block_height(it, verifier) > 512)?;
+    let count = count_checks(&simulation, verifier);
+    let count_checks_in_2_s = |simulation: &mut Simulation| {
+        count.store(0, Ordering::Relaxed);
+        simulation.run_for(from_s(2))?;
+        Ok::<_, Violation>(count.load(Ordering::Relaxed))
+    };
+    let usual_count = count_checks_in_2_s(&mut simulation)?;
+    assert!(usual_count > 2000, "{usual_count}");
+
+    let delay = from_ms(60);
+    let fault = simulation.start_fault(Fault::SlowCpu {
+        node: verifier,
+        delay,
+    });
+    simulation.run_for(from_ms(500))?;
+    let slow_count = count_checks_in_2_s(&mut simulation)?;
+    let waits = measure_waits(&mut simulation, owner, 20)?;
+    assert!(
+        slow_count < usual_count / 3,
+        "{slow_count} of {usual_count}"
+    );
+    assert!(waits.iter().all(|wait| *wait < from_ms(100)), "{waits:?}");
+
+    simulation.stop_fault(fault);
+    simulation.run_for(from_ms(1200))?;
+    let last_count = count_checks_in_2_s(&mut simulation)?;
+    assert!(
+        last_count > usual_count * 9 / 10,
+        "{last_count} of {usual_count}"
+    );
     Ok(())
 }
