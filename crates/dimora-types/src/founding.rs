@@ -89,6 +89,11 @@ impl Founding {
         hash_value("dimora/founding/1", &self.founders)
     }
 
+    /// Returns the 32 bytes that an operator signs with Ed25519.
+    pub fn compute_signing_digest(&self, cluster_id: &Digest) -> Digest {
+        compute_signing_digest(cluster_id, &self.compute_digest())
+    }
+
     /// Adds the signature of `key`, and replaces an earlier one of the same key.
     pub fn add_signature(&mut self, cluster_id: &Digest, key: &SecretKey) {
         let message = compute_signing_digest(cluster_id, &self.compute_digest());

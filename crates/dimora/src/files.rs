@@ -64,13 +64,18 @@ pub fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
 pub fn read_key_file(path: &Path) -> Result<SecretKey> {
     let key = SecretKey::from_text(&read_text_file(path, "key file")?)
         .with_context(|| format!("invalid key file {}", path.display()))?;
+    warn_if_exposed(path);
+    Ok(key)
+}
+
+/// `path` holds a secret.
+pub fn warn_if_exposed(path: &Path) {
     if fs::metadata(path).is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
         let path = path.display();
         print_diagnostic(format_args!(
             "warning: other users can access {path}; run chmod 600"
         ));
     }
-    Ok(key)
 }
 
 /// Writes a key file that only its owner can read. It never replaces a file.

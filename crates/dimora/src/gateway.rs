@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use clap::Args;
 use dimora_client::DetailsKeyring;
-use dimora_gateway::http::{ServerOptions, Token, bind_listener, serve};
+use dimora_gateway::http::{
+    AccessLog, ServerOptions, Token, Tokens, bind_listener, load_tls_acceptor, serve,
+};
 use dimora_node::{LogFormat, raise_open_file_limit, start_logging};
 use serde_json::json;
 
@@ -33,12 +35,24 @@ pub struct Command {
     /// The address to listen on; port 0 selects a free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8420")]
     listen: SocketAddr,
-    /// Allow an address other than loopback, although the gateway does not encrypt
+    /// Allow an address other than loopback without TLS
     #[arg(long)]
     allow_remote: bool,
     /// The bearer token, created if missing [default: the key file with the extension .token]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// A second bearer token, created if missing, which can only read
+    #[arg(long, value_name = "FILE")]
+    read_token_file: Option<PathBuf>,
+    /// Serve HTTPS with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Append one JSON line per request, without payment data
+    #[arg(long, value_name = "FILE")]
+    access_log: Option<PathBuf>,
     /// The number of worker threads [default: one per core, up to 8]
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
@@ -51,9 +65,9 @@ pub struct Command {
 impl Command {
     pub async fn run(self, output: Output) -> CommandResult {
         ensure!(
-            self.listen.ip().is_loopback() || self.allow_remote,
+            self.listen.ip().is_loopback() || self.allow_remote || self.tls_cert.is_some(),
             "{} is not a loopback address, so the token would cross the network unencrypted; \
-             put a TLS proxy in front of the gateway, or pass --allow-remote",
+             pass --tls-cert and --tls-key, or --allow-remote behind a TLS proxy",
             self.listen
         );
         let _log_guard = start_logging(LogFormat::Text);
@@ -71,6 +85,15 @@ impl Command {
     }
 
     async fn run_server(self, output: Output) -> CommandResult {
+        let tls_paths = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        let tls = (tls_paths.map(|(chain, key)| load_tls_acceptor(chain, key))).transpose()?;
+        let open_log = |path: &Path| {
+            AccessLog::open(path)
+                .with_context(|| format!("cannot open the access log {}", path.display()))
+        };
+        let (access_log, _access_log_guard) = (self.access_log.as_deref().map(open_log))
+            .transpose()?
+            .unzip();
         let (client, _) = self.client.start_bank_client().await?;
         // A server has no deadline for its start, and must not resolve banks in a forked file.
         while let Err(error) = client.check_comparison() {
@@ -83,10 +106,19 @@ impl Command {
         let token_file = self
             .token_file
             .unwrap_or(self.client.key.with_extension("token"));
-        let token = Token::load_or_create(&token_file)?;
+        let tokens = Tokens {
+            full: Token::load_or_create(&token_file)?,
+            read_only: (self.read_token_file.as_deref().map(Token::load_or_create)).transpose()?,
+        };
+        ensure!(
+            tokens.read_only.as_ref() != Some(&tokens.full),
+            "--read-token-file has the same token as {}",
+            token_file.display()
+        );
         let listener = bind_listener(self.listen)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
-        let url = format!("http://{}", listener.local_addr()?);
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let url = format!("{scheme}://{}", listener.local_addr()?);
         let token_file = token_file.display().to_string();
         output.print(
             &json!({ "url": url, "token_file": token_file }),
@@ -98,7 +130,9 @@ impl Command {
             }
         };
         let options = ServerOptions {
-            token,
+            tokens,
+            tls,
+            access_log,
             instant_timeout: self.instant.instant_timeout,
         };
         serve(listener, keyring, options, shutdown).await;

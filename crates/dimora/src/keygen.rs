@@ -1,6 +1,6 @@
 //! `dimora keygen`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::Args;
@@ -10,6 +10,7 @@ use serde_json::json;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::files::{OutputFile, read_key_file, write_key_file};
 use crate::output::Output;
+use crate::pkcs11::{generate_token_key, is_token_key};
 
 /// Create the key of a node, a bank or an operator
 ///
@@ -19,7 +20,7 @@ use crate::output::Output;
 #[derive(Args)]
 #[command(after_help = "Example:\n  dimora keygen --output node.key")]
 pub struct Command {
-    /// The secret key file to create
+    /// The secret key file to create, or a .pkcs11 file that names a token in which to create the key
     #[arg(long, short, visible_alias = "out", value_name = "FILE")]
     output: PathBuf,
 }
@@ -27,6 +28,17 @@ pub struct Command {
 impl Command {
     pub fn run(self, output: Output) -> CommandResult {
         let (key_path, public_path) = (&self.output, self.output.with_added_extension("pub"));
+        if is_token_key(key_path) {
+            ensure!(
+                !public_path.exists(),
+                "{} exists, and is never replaced",
+                public_path.display()
+            );
+            let public_file = OutputFile::create(&public_path)?;
+            let public_key = generate_token_key(key_path)?;
+            write_public_key(public_file, &public_key)?;
+            return print_key(key_path, &public_path, public_key, output);
+        }
         // An earlier run can have been killed between the two files.
         if !public_path.exists()
             && let Ok(key) = read_key_file(key_path)
@@ -45,17 +57,25 @@ impl Command {
         let public_key = key.public_key();
         write_key_file(key_path, &key)?;
         write_public_key(public_file, &public_key)?;
-
-        let (key_path, public_path) = (key_path.display(), public_path.display());
-        let report = json!({
-            "public_key": public_key,
-            "key_file": key_path.to_string(),
-            "public_key_file": public_path.to_string(),
-        });
-        let text = format!("Secret key: {key_path}\nPublic key: {public_path}\n{public_key}");
-        output.print(&report, text)?;
-        Ok(ExitStatus::Success)
+        print_key(key_path, &public_path, public_key, output)
     }
+}
+
+fn print_key(
+    key_path: &Path,
+    public_path: &Path,
+    public_key: PublicKey,
+    output: Output,
+) -> CommandResult {
+    let (key_path, public_path) = (key_path.display(), public_path.display());
+    let report = json!({
+        "public_key": public_key,
+        "key_file": key_path.to_string(),
+        "public_key_file": public_path.to_string(),
+    });
+    let text = format!("Secret key: {key_path}\nPublic key: {public_path}\n{public_key}");
+    output.print(&report, text)?;
+    Ok(ExitStatus::Success)
 }
 
 fn write_public_key(file: OutputFile, public_key: &PublicKey) -> anyhow::Result<()> {

@@ -16,6 +16,7 @@ mod local;
 mod node;
 mod options;
 mod output;
+mod pkcs11;
 mod receipt;
 mod resume;
 mod retention;

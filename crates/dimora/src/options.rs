@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::{Client, ClientConfig, ClusterContext, DetailsKeyring};
-use dimora_types::{Bank, BankId, ClusterFile, Digest, SecretKey, Submitter};
+use dimora_types::{Bank, BankId, ClusterFile, Digest, Submitter};
 
 use crate::cluster::follow_cluster_file;
 pub use crate::duration::parse_duration;
-use crate::files::{read_cluster_file, read_key_file};
+use crate::files::read_cluster_file;
 use crate::output::print_diagnostic;
+use crate::pkcs11::SigningKey;
 
 #[derive(Args)]
 pub struct ClusterOptions {
@@ -70,7 +71,7 @@ impl ClusterOptions {
 pub struct ClientOptions {
     #[command(flatten)]
     pub cluster: ClusterOptions,
-    /// The secret key file
+    /// The secret key file, or a .pkcs11 file that locates the key in a token
     #[arg(long, value_name = "FILE", env = "DIMORA_KEY", display_order = 91)]
     pub key: PathBuf,
     /// The longest wait for an answer
@@ -97,7 +98,7 @@ pub struct ClientOptions {
     )]
     pub details_secret: Option<PathBuf>,
     #[arg(skip)]
-    pub secret_key: OnceLock<SecretKey>,
+    pub secret_key: OnceLock<SigningKey>,
 }
 
 #[derive(Args)]
@@ -169,16 +170,16 @@ impl ClientOptions {
         Ok(DetailsKeyring::new(
             client,
             secret_path,
-            Some(self.read_key()?),
+            self.read_key()?.get_secret(),
         ))
     }
 
     /// The file is read once, since it may be a pipe.
-    fn read_key(&self) -> Result<&SecretKey> {
+    fn read_key(&self) -> Result<&SigningKey> {
         if let Some(key) = self.secret_key.get() {
             return Ok(key);
         }
-        let key = read_key_file(&self.key)?;
+        let key = SigningKey::read(&self.key)?;
         Ok(self.secret_key.get_or_init(|| key))
     }
 

@@ -1,14 +1,15 @@
 //! Balances and statements.
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::Version;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use dimora_client::{ClientError, EntrySelection};
 use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, ReceiptFile};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Access;
 use super::error::ApiError;
 use super::extract::{Path, Query, parse_optional};
 use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE};
@@ -96,6 +97,7 @@ pub async fn get_statement(
     State(gateway): SharedGateway,
     Path(currency): Path<Currency>,
     Query(options): Query<StatementOptions>,
+    Extension(access): Extension<Access>,
     version: Version,
 ) -> Result<Response, ApiError> {
     let parse_bound = |field, text: &Option<String>| {
@@ -122,7 +124,7 @@ pub async fn get_statement(
             return Ok(Json(page).into_response());
         }
     };
-    let permit = gateway.streams.acquire_permits(1)?;
+    let permit = gateway.get_stream_limit(access).acquire_permits(1)?;
     let export = StatementExport::open(&gateway.banks, currency, &selection, format).await?;
     let chunks = futures::stream::try_unfold(export, |mut export| async {
         Ok::<_, ClientError>(export.read_text().await?.map(|text| (text, export)))

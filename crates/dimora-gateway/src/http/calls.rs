@@ -89,6 +89,7 @@ impl Gateway {
         };
         async move {
             let (mut report, ledger_time) = answer.await;
+            self.metrics.record_transfer(&report);
             self.add_decision(&mut report, key, wait.flatten()).await;
             (report, ledger_time)
         }

@@ -1,5 +1,6 @@
 //! The bank's entries as JSON events.
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
@@ -7,6 +8,7 @@ use dimora_types::{AccountEntry, Direction, EntryKind};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::access::Access;
 use super::calls::WaitSeconds;
 use super::error::ApiError;
 use super::events::{FeedRequest, stream_events};
@@ -47,9 +49,11 @@ pub struct FeedOptions {
 pub async fn watch_credits(
     State(gateway): SharedGateway,
     Query(options): Query<FeedOptions>,
+    Extension(access): Extension<Access>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let request = FeedRequest {
+        access,
         headers: &headers,
         cursor: options.cursor.as_deref(),
         filter: select_filter(options.debits),

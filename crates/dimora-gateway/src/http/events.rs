@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::access::Access;
 use super::calls::WaitSeconds;
 use super::error::ApiError;
 use super::extract::parse_optional;
@@ -21,6 +22,7 @@ use crate::resolved_entry::ResolvedEntry;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct FeedRequest<'a> {
+    pub access: Access,
     pub headers: &'a HeaderMap,
     pub cursor: Option<&'a str>,
     pub filter: EntryFilter,
@@ -45,7 +47,9 @@ pub async fn stream_events(
     request: FeedRequest<'_>,
     format_entry: impl Fn(ResolvedEntry) -> (&'static str, String) + Send + 'static,
 ) -> Result<Response, ApiError> {
-    let permit = gateway.streams.acquire_permits(1)?;
+    let permit = gateway
+        .get_stream_limit(request.access)
+        .acquire_permits(1)?;
     let header = request.headers.get("last-event-id");
     let header = header.map(|value| String::from_utf8_lossy(value.as_bytes()));
     let cursor: Cursor = match header.as_deref().or(request.cursor) {

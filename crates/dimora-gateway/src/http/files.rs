@@ -100,6 +100,7 @@ pub async fn import_file(
     let state = Some((submission, ReportBuilder::new(format, now)));
     let chunks = futures::stream::try_unfold(state, move |state| {
         let is_stopping = gateway.shutdown.has_changed().is_err();
+        let gateway = gateway.clone();
         async move {
             let Some((mut submission, mut builder)) = state else {
                 return Ok(None);
@@ -111,9 +112,10 @@ pub async fn import_file(
                 builder.finish_report(submission.counts());
                 return Ok(Some((builder.take_output(), None)));
             };
-            results
-                .iter()
-                .for_each(|(instruction, report)| builder.add_transfer(instruction, report));
+            for (instruction, report) in &results {
+                builder.add_transfer(instruction, report);
+                gateway.metrics.record_transfer(report);
+            }
             io::Result::Ok(Some((builder.take_output(), Some((submission, builder)))))
         }
     });

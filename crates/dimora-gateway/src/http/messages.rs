@@ -1,5 +1,6 @@
 //! Takes and delivers single ISO 20022 messages.
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::rejection::BytesRejection;
 use axum::extract::{Request, State};
@@ -11,6 +12,7 @@ use futures::StreamExt as _;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Access;
 use super::batcher::SharedPermit;
 use super::calls::WaitSeconds;
 use super::error::ApiError;
@@ -178,10 +180,12 @@ pub async fn convert_errors(request: Request, next: Next) -> Response {
 pub async fn watch_messages(
     State(gateway): SharedGateway,
     Query(options): Query<MessageFeedOptions>,
+    Extension(access): Extension<Access>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let owner = gateway.banks.get_bank(gateway.client().bank()?).await?;
     let request = FeedRequest {
+        access,
         headers: &headers,
         cursor: options.cursor.as_deref(),
         filter: match options.message_type {

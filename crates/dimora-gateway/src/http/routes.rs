@@ -1,14 +1,13 @@
 //! The routing table and the OpenAPI document, which are generated from the same handlers.
 //!
-//! Invariant: every route under `/v1` requires the token, and it is checked before a body is read.
+//! Invariant: every route of `list_routes` requires a token, and it is checked before a body is read.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::extract::DefaultBodyLimit;
+use axum::http::StatusCode;
+use axum::middleware;
 use axum::routing::get;
 use axum::{Json, Router};
 use tower_http::timeout::RequestBodyTimeoutLayer;
@@ -20,10 +19,14 @@ use utoipa::{OpenApi, PartialSchema as _};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::access::check_token;
+use super::access_log::record_request;
 use super::error::ApiError;
 use super::response::{JSON_CONTENT_TYPE, XML_CONTENT_TYPE};
-use super::state::{Gateway, SharedGateway};
-use super::{accounts, credits, files, lookup, messages, resolutions, transfers};
+use super::state::Gateway;
+use super::{
+    accounts, credits, files, lookup, messages, metrics, readiness, resolutions, transfers,
+};
 
 const MAX_JSON_BYTES: usize = 8 << 20;
 const MAX_FILE_BYTES: usize = 64 << 20;
@@ -36,7 +39,7 @@ const ERROR_RESPONSES: [(&str, &str); 7] = [
     ("401", "The bearer token is missing or wrong"),
     (
         "403",
-        "Without `status`: the nodes refused a read under this key or cluster file, and nothing was sent",
+        "Without `status`: the token is read-only, or the nodes refused a read under this key or cluster file, and nothing was sent",
     ),
     ("413", "The body is too large, and nothing was sent"),
     ("429", "The gateway is at a limit, and nothing was sent"),
@@ -72,8 +75,15 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(accounts::get_statement))
         .routes(routes!(credits::watch_credits))
         .routes(routes!(messages::send_message, messages::watch_messages))
+        .routes(routes!(metrics::get_metrics))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .merge(file_routes.layer(DefaultBodyLimit::max(MAX_FILE_BYTES)))
+}
+
+fn list_public_routes() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::new()
+        .routes(routes!(readiness::check_health))
+        .routes(routes!(readiness::check_readiness))
 }
 
 pub fn build_openapi() -> utoipa::openapi::OpenApi {
@@ -100,6 +110,7 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
             (operation.responses.responses).insert(status.to_owned(), response.into());
         }
     }
+    (document.paths).merge(list_public_routes().into_openapi().paths);
     document
 }
 
@@ -128,24 +139,11 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
         .route_layer(middleware::from_fn_with_state(gateway.clone(), check_token))
         .route_layer(middleware::from_fn(messages::convert_errors))
         .route("/openapi.json", get(async || Json(build_openapi())))
-        .route("/health", get(async || "ok\n"))
+        .merge(list_public_routes())
         .fallback(async move || ApiError::new(StatusCode::NOT_FOUND, "unknown_path", unknown_path))
+        .layer(middleware::from_fn_with_state(
+            gateway.clone(),
+            record_request,
+        ))
         .with_state(gateway)
-}
-
-async fn check_token(
-    State(gateway): SharedGateway,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let value = request.headers().get(header::AUTHORIZATION);
-    if !value.is_some_and(|value| gateway.token.is_presented_in(value.as_bytes())) {
-        let message = "send the content of the token file as `Authorization: Bearer <token>`";
-        return Err(ApiError::new(
-            StatusCode::UNAUTHORIZED,
-            "unauthorized",
-            message,
-        ));
-    }
-    Ok(next.run(request).await)
 }

@@ -6,14 +6,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use dimora_client::DetailsKeyring;
 use hyper::server::conn::http1;
+use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
 
 use super::routes::build_router;
 use super::state::{Gateway, ServerOptions};
@@ -28,6 +32,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// frees the permits of its request.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -49,18 +54,14 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub async fn serve(
     listener: TcpListener,
     keyring: DetailsKeyring,
-    options: ServerOptions,
+    mut options: ServerOptions,
     shutdown: impl Future<Output = ()>,
 ) {
     let drain_timeout = keyring.client().timeout() + Duration::from_secs(1);
     let (shutdown_sender, shutdown_receiver) = watch::channel(());
+    let tls = options.tls.take();
     let gateway = Arc::new(Gateway::new(keyring, options, shutdown_receiver));
     let router = build_router(gateway.clone());
-    let mut builder = http1::Builder::new();
-    builder
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT);
-    builder.max_buf_size(MAX_CONNECTION_BUFFER_BYTES);
     let connections = GracefulShutdown::new();
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let mut shutdown = pin!(shutdown);
@@ -71,9 +72,8 @@ pub async fn serve(
         };
         match (accepted, permits.clone().try_acquire_owned()) {
             (Ok((stream, _)), Ok(permit)) => {
-                let service = TowerToHyperService::new(router.clone());
-                let connection = builder.serve_connection(TokioIo::new(stream), service);
-                let connection = connections.watch(connection);
+                let connection =
+                    serve_connection(stream, tls.clone(), router.clone(), connections.watcher());
                 tokio::spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%error, "connection failed");
@@ -95,7 +95,7 @@ pub async fn serve(
     }
     drop((listener, shutdown_sender));
     let wait_for_deadline = async {
-        while gateway.files.is_in_use() || gateway.streams.is_in_use() {
+        while gateway.has_long_response() {
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
         }
         tokio::time::sleep(drain_timeout).await;
@@ -107,4 +107,31 @@ pub async fn serve(
             "closing connections whose requests have not finished"
         ),
     }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    watcher: Watcher,
+) -> io::Result<()> {
+    let peer = stream.peer_addr()?;
+    let stream = match tls {
+        Some(tls) => {
+            let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream));
+            Either::Left(Box::new(handshake.await??))
+        }
+        None => Either::Right(stream),
+    };
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(peer);
+        router.call(request)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    watcher.watch(connection).await.map_err(io::Error::other)
 }

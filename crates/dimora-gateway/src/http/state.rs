@@ -6,10 +6,14 @@ use std::time::Duration;
 use dimora_client::{Client, DetailsKeyring, OutcomeWatch};
 use dimora_types::{BankId, Resolution, TransferId, TransferKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio_rustls::TlsAcceptor;
 
+use super::access::{Access, Tokens};
+use super::access_log::AccessLog;
 use super::batcher::Batcher;
 use super::error::ApiError;
-use super::token::Token;
+use super::metrics::Metrics;
+use super::readiness::Readiness;
 use crate::banks::BankResolver;
 use crate::redating::AmendableTransfer;
 
@@ -20,7 +24,9 @@ const MAX_STREAM_COUNT: usize = 32;
 pub type SharedGateway = axum::extract::State<Arc<Gateway>>;
 
 pub struct ServerOptions {
-    pub token: Token,
+    pub tokens: Tokens,
+    pub tls: Option<TlsAcceptor>,
+    pub access_log: Option<AccessLog>,
     /// The time from the acceptance of an instant payment to its expiry.
     pub instant_timeout: Duration,
 }
@@ -35,10 +41,15 @@ pub struct Gateway {
     pub resolutions: Batcher<Resolution>,
     pub outcomes: OutcomeWatch,
     pub instant_timeout: Duration,
-    pub token: Token,
+    pub tokens: Tokens,
+    pub access_log: Option<AccessLog>,
+    pub metrics: Metrics,
+    pub readiness: Readiness,
     pub pending_transfers: Limit,
     pub files: Limit,
-    pub streams: Limit,
+    streams: Limit,
+    /// Apart from `streams`, so that a reader cannot keep the bank from following its credits.
+    read_only_streams: Limit,
     /// Closed when the gateway shuts down.
     pub shutdown: watch::Receiver<()>,
 }
@@ -62,16 +73,37 @@ impl Gateway {
             resolutions: Batcher::start(keyring.clone()),
             outcomes: OutcomeWatch::new(client.clone()),
             instant_timeout: options.instant_timeout,
-            token: options.token,
+            tokens: options.tokens,
+            access_log: options.access_log,
+            metrics: Metrics::new(),
+            readiness: Readiness::default(),
             pending_transfers: Limit::new("unanswered transfers", MAX_PENDING_TRANSFER_COUNT),
             files: Limit::new("concurrent file imports", MAX_FILE_COUNT),
             streams: Limit::new("concurrent credit feeds and exports", MAX_STREAM_COUNT),
+            read_only_streams: Limit::new(
+                "concurrent read-only feeds and exports",
+                MAX_STREAM_COUNT,
+            ),
             shutdown,
         }
     }
 
     pub fn client(&self) -> &Client {
         self.banks.client()
+    }
+
+    /// Returns the limit on the feeds and exports of a token.
+    pub fn get_stream_limit(&self, access: Access) -> &Limit {
+        match access {
+            Access::Full => &self.streams,
+            Access::ReadOnly => &self.read_only_streams,
+        }
+    }
+
+    /// Returns true while an import, an export or a feed is in progress.
+    pub fn has_long_response(&self) -> bool {
+        let limits = [&self.files, &self.streams, &self.read_only_streams];
+        limits.iter().any(|limit| limit.count_used() > 0)
     }
 
     pub fn get_own_key(&self, id: TransferId) -> TransferKey {
@@ -91,7 +123,7 @@ impl Gateway {
 /// A limit on concurrent work. Work beyond it is refused at once.
 pub struct Limit {
     name: &'static str,
-    max_count: usize,
+    pub max_count: usize,
     permits: Arc<Semaphore>,
 }
 
@@ -104,8 +136,8 @@ impl Limit {
         }
     }
 
-    pub fn is_in_use(&self) -> bool {
-        self.permits.available_permits() < self.max_count
+    pub fn count_used(&self) -> usize {
+        self.max_count - self.permits.available_permits()
     }
 
     pub fn acquire_permits(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {

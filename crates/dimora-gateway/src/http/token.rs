@@ -9,6 +9,7 @@ use subtle::ConstantTimeEq;
 
 const MIN_TOKEN_LENGTH: usize = 32;
 
+#[derive(PartialEq, Eq)]
 pub struct Token(String);
 
 #[derive(Debug, thiserror::Error)]

@@ -99,6 +99,7 @@ async fn send_with_receipt(
     let start = Instant::now();
     let (mut reports, answer) = send_and_report(gateway.banks.keyring(), vec![item]).await;
     let (mut report, ledger_time) = (reports.remove(0), start.elapsed());
+    gateway.metrics.record_transfer(&report);
     let mut receipt = answer.map(|answer| answer.to_receipt_file());
     let first_status = report.status;
     gateway.add_decision(&mut report, key, wait.flatten()).await;
@@ -178,9 +179,10 @@ pub async fn send_bulk_transfers(
         .filter(|it| it.status == Status::Rejected);
     futures::future::join_all(rejections.map(add_reason).collect::<Vec<_>>()).await;
     let mut counts = StatusCounts::default();
-    transfers
-        .iter()
-        .for_each(|report| counts.add_report(report));
+    for report in &transfers {
+        counts.add_report(report);
+        gateway.metrics.record_transfer(report);
+    }
     let failure = transfers[0].failure.filter(|_| answer.is_none());
     let status = failure.map_or(StatusCode::OK, get_failure_status);
     let receipt = option.select_receipt(answer.as_ref());

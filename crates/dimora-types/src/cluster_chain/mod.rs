@@ -161,12 +161,12 @@ impl UpdateChain {
 /// A registration and a change of the node table leave a trace in the members for good. A change of
 /// the operators is final too, or else removed ones could sign a command that follows an earlier update.
 fn is_reversible(action: &AdminAction) -> bool {
-    use AdminAction::{ResumeBank, SetBankKey, SuspendBank};
+    use AdminAction::{AddBankKey, ResumeBank, SetBankKey, SuspendBank};
     let mut actions = action.list_actions();
     actions.all(|it| {
         matches!(
             it,
-            SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. }
+            SuspendBank { .. } | ResumeBank { .. } | SetBankKey { .. } | AddBankKey { .. }
         )
     })
 }

@@ -53,7 +53,16 @@ pub enum ActionOptions {
     /// End a bank's suspension
     #[command(after_help = format_example!("resume-bank --bank bank-1"))]
     ResumeBank(BankOptions),
-    /// Replace a bank's key
+    /// Give a bank a second key, so that it can change to it without downtime
+    #[command(after_help = format_example!("add-bank-key --bank bank-1 --public-key new.key.pub"))]
+    AddBankKey {
+        #[command(flatten)]
+        bank: BankOptions,
+        /// The new public key or .pub file
+        #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+        public_key: PublicKey,
+    },
+    /// Replace a bank's keys by a new one, or by one of its two
     #[command(after_help = format_example!("set-bank-key --bank bank-1 --public-key new.key.pub"))]
     SetBankKey {
         #[command(flatten)]
@@ -231,6 +240,10 @@ impl ActionOptions {
             }
             Self::ResumeBank(bank) => AdminAction::ResumeBank {
                 bank: bank.find_bank(directory)?,
+            },
+            Self::AddBankKey { bank, public_key } => AdminAction::AddBankKey {
+                bank: bank.find_bank(directory)?,
+                public_key,
             },
             Self::SetBankKey { bank, public_key } => AdminAction::SetBankKey {
                 bank: bank.find_bank(directory)?,

@@ -30,6 +30,7 @@ const COLUMNS: &[&str] = &[
 /// changes nothing, and spreadsheets often fill the whole column.
 const ACTION_COLUMNS: &[(&str, &[&str])] = &[
     ("register-bank", &["public_key", "bic", "member_id"]),
+    ("add-bank-key", &["public_key"]),
     ("set-bank-key", &["public_key"]),
     ("suspend-bank", &[]),
     ("suspend-debits", &[]),
@@ -125,6 +126,10 @@ fn parse_row(row: &TableRow, table: &TableFile) -> Result<ActionOptions> {
             public_key: table.read_key_cell(row)?,
             bic: parse_cell(row, "bic")?,
             member_id: row.parse_identifier("member_id")?,
+        },
+        "add-bank-key" => ActionOptions::AddBankKey {
+            bank: read_bank()?,
+            public_key: table.read_key_cell(row)?,
         },
         "set-bank-key" => ActionOptions::SetBankKey {
             bank: read_bank()?,

@@ -14,6 +14,7 @@ pub fn get_action_name(action: &AdminAction) -> &'static str {
         AdminAction::SuspendBank { .. } => "suspend-bank",
         AdminAction::SuspendDebits { .. } => "suspend-debits",
         AdminAction::ResumeBank { .. } => "resume-bank",
+        AdminAction::AddBankKey { .. } => "add-bank-key",
         AdminAction::SetBankKey { .. } => "set-bank-key",
         AdminAction::Fund { .. } | AdminAction::FundWithReference { .. } => "fund",
         AdminAction::Withdraw { .. } | AdminAction::WithdrawWithReference { .. } => "withdraw",
@@ -96,6 +97,9 @@ fn format_action(action: &AdminAction, format_bank: impl Fn(&BankId) -> String) 
         }
         AdminAction::SuspendBank { bank } => format!("suspend {}", format_bank(bank)),
         AdminAction::ResumeBank { bank } => format!("resume {}", format_bank(bank)),
+        AdminAction::AddBankKey { bank, public_key } => {
+            format!("give {} the second key {public_key}", format_bank(bank))
+        }
         AdminAction::SetBankKey { bank, public_key } => {
             format!("set the key of {} to {public_key}", format_bank(bank))
         }

@@ -15,6 +15,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use clap::{Args, Subcommand};
+use dimora_client::Signer as _;
 use dimora_client::{Client, ClientError, Verified};
 use dimora_types::{AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
@@ -27,9 +28,10 @@ pub use self::command_file::{
 pub use self::description::{BankNames, describe_action, get_action_name};
 pub use self::submit::find_operators;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{OutputFile, read_key_file};
+use crate::files::OutputFile;
 use crate::options::{ClientOptions, ClusterOptions};
 use crate::output::Output;
+use crate::pkcs11::SigningKey;
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -149,7 +151,7 @@ impl SignOptions {
         let (path, cluster) = (&self.input.file, self.input.cluster.load()?);
         let (mut command, key) = (
             read_command_file(path, &cluster)?,
-            read_key_file(&self.key)?,
+            SigningKey::read(&self.key)?,
         );
         let cosigners = cluster.directory().find_cosigners(&command.action);
         let is_signer = cosigners.keys.contains(&key.public_key())
@@ -163,7 +165,9 @@ impl SignOptions {
             "{} is not the key of an operator",
             self.key.display()
         );
-        command.add_signature(cluster.era_id(), &key);
+        let message = command.compute_signing_digest(cluster.era_id());
+        key.sign_as_operator(&message)?
+            .insert_into(&mut command.signatures);
         OutputFile::create(path)?.commit(&encode_command_file(&command, &cluster)?)?;
         print_command(&command, &cluster, output)
     }

@@ -17,9 +17,12 @@ use self::file::{encode_founding_file, print_founding, read_founding_file};
 pub use self::round::convert_error;
 use self::round::{RoundOptions, print_outcome, warn_about_absent_nodes};
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{OutputFile, read_key_file};
+use crate::files::OutputFile;
 use crate::options::ClusterOptions;
 use crate::output::Output;
+use crate::pkcs11::SigningKey;
+use anyhow::Context as _;
+use dimora_client::Signer as _;
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -106,7 +109,10 @@ impl FoundOptions {
         let cluster = self.round.cluster.read()?;
         let round = self.round.create_round(&cluster)?;
         let mut keys = (self.key_paths.iter())
-            .map(|path| read_operator_key(path, &cluster))
+            .map(|path| {
+                let secret = read_operator_key(path, &cluster)?.get_secret().cloned();
+                secret.context("a key in a token signs with `dimora founding sign`")
+            })
             .collect::<Result<Vec<_>>>()?;
         keys.sort_by_key(SecretKey::public_key);
         keys.dedup_by_key(|key| key.public_key());
@@ -146,7 +152,9 @@ fn sign_founding(
 ) -> Result<()> {
     FoundingRound::check_cluster_file(cluster).map_err(convert_error)?;
     let mut founding = read_founding_file(path, cluster)?;
-    founding.add_signature(cluster.cluster_id(), &read_operator_key(key_path, cluster)?);
+    let message = founding.compute_signing_digest(cluster.cluster_id());
+    let signature = read_operator_key(key_path, cluster)?.sign_as_operator(&message)?;
+    signature.insert_into(&mut founding.signatures);
     OutputFile::create(path)?.commit(&encode_founding_file(&founding, cluster)?)?;
     print_founding(&founding, cluster, output)
 }
@@ -159,8 +167,8 @@ async fn submit_founding(path: &Path, options: &RoundOptions, output: Output) ->
     print_outcome(is_new.then_some(&founding), &cluster, output)
 }
 
-fn read_operator_key(path: &Path, cluster: &ClusterFile) -> Result<SecretKey> {
-    let key = read_key_file(path)?;
+fn read_operator_key(path: &Path, cluster: &ClusterFile) -> Result<SigningKey> {
+    let key = SigningKey::read(path)?;
     ensure!(
         cluster.spec().operators.keys.contains(&key.public_key()),
         "{} is not the key of an operator",

@@ -15,9 +15,9 @@ use tokio::time::sleep;
 
 use super::watch_lines::{LineCursor, append_lines};
 use crate::exit::ExitStatus;
-use crate::files::read_key_file;
 use crate::options::{ClusterOptions, parse_duration};
 use crate::output::{print_diagnostic, print_text};
+use crate::pkcs11::SigningKey;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The groups of blocks that are formatted at once, each on a thread.
@@ -68,7 +68,7 @@ impl WatchOptions {
             timeout: self.timeout,
             ..ClientConfig::default()
         };
-        let key = read_key_file(&self.key)?;
+        let key = SigningKey::read(&self.key)?;
         let mut watcher = Watcher {
             client: Client::new_auditor(self.cluster.create_context()?, key, config),
             cursor: self.cursor,

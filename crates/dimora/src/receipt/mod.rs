@@ -18,9 +18,10 @@ use tokio::sync::OnceCell;
 
 pub use self::description::describe_receipt;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::files::{OutputFile, read_key_file, read_text_file};
+use crate::files::{OutputFile, read_text_file};
 use crate::options::{ClusterOptions, parse_duration};
 use crate::output::{Output, print_diagnostic};
+use crate::pkcs11::SigningKey;
 
 pub const RENEW_EXAMPLE: &str = "Example:\n  dimora receipt renew receipts/ --cluster cluster.toml";
 
@@ -100,7 +101,7 @@ impl RenewOptions {
             ..ClientConfig::default()
         };
         Ok(match &self.key {
-            Some(path) => Client::new(context, read_key_file(path)?, config)?,
+            Some(path) => Client::new(context, SigningKey::read(path)?, config)?,
             None => Client::new_observer(context, config),
         })
     }

@@ -236,8 +236,9 @@ fn invalid_and_unauthorized_requests_send_nothing() {
     }
     gateway.token.pop();
     let document = gateway.get_json("/openapi.json", 200);
-    let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 9);
+    let mut paths = document["paths"].as_object().unwrap().clone();
+    paths.retain(|path, _| !matches!(path.as_str(), "/health" | "/ready"));
+    assert_eq!(paths.len(), 10);
     for (path, operations) in paths {
         for method in operations.as_object().unwrap().keys() {
             let path = path.replace(['{', '}'], "");

@@ -10,7 +10,7 @@ use dimora_client::{
 };
 use dimora_gateway::account::AccountList;
 use dimora_gateway::banks::BankResolver;
-use dimora_gateway::http::{ServerOptions, Token, bind_listener, serve};
+use dimora_gateway::http::{ServerOptions, Token, Tokens, bind_listener, serve};
 use dimora_gateway::import::{ImportOptions, PaymentFile, Submission};
 use dimora_gateway::time::format_time;
 use dimora_types::{
@@ -242,7 +242,12 @@ async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
         listener,
         create_keyring(&fixture, client),
         ServerOptions {
-            token,
+            tokens: Tokens {
+                full: token,
+                read_only: None,
+            },
+            tls: None,
+            access_log: None,
             instant_timeout: Duration::from_secs(10),
         },
         std::future::pending(),

@@ -1,6 +1,7 @@
 //! A gateway process on a free port, and an HTTP client for it.
 
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
@@ -24,10 +25,19 @@ impl Gateway {
     }
 
     pub fn start_with_options(fixture: &Fixture, options: &str) -> Self {
+        Self::start_with_variables(fixture, options, &[])
+    }
+
+    pub fn start_with_variables(
+        fixture: &Fixture,
+        options: &str,
+        variables: &[(&str, &Path)],
+    ) -> Self {
         let arguments =
             format!("gateway --json --listen 127.0.0.1:0 --cluster cluster.toml {options}");
         let mut process = fixture
             .build_command(&arguments)
+            .envs(variables.iter().copied())
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();

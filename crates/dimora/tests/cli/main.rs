@@ -3,6 +3,7 @@
 mod admin;
 mod admin_batch;
 mod bad_input;
+mod bank_keys;
 mod cluster_file;
 mod cursors;
 mod customer_details;
@@ -12,6 +13,7 @@ mod fixture;
 mod format_1;
 mod founding;
 mod gateway;
+mod gateway_access;
 mod gateway_answers;
 mod gateway_fixture;
 mod gateway_limits;

@@ -1,0 +1,78 @@
+//! Records each request in the metrics and in the access log.
+//!
+//! Invariant: a record has no text from the caller. Its route is the pattern, without ids or a query.
+
+use std::fs::OpenOptions;
+use std::io::{self, Write as _};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt as _;
+use std::path::Path;
+use std::time::Instant;
+
+use axum::Extension;
+use axum::extract::{MatchedPath, Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use dimora_client::read_wall_clock;
+use serde_json::json;
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+
+use super::state::SharedGateway;
+use crate::time::format_time;
+
+/// Further lines are dropped and counted, so that a slow disk delays no payment.
+const MAX_BUFFERED_LINE_COUNT: usize = 65_536;
+const METHODS: [&str; 3] = ["GET", "HEAD", "POST"];
+
+pub struct AccessLog(NonBlocking);
+
+impl AccessLog {
+    /// Appends to `path`. Dropping the guard writes the buffered lines.
+    pub fn open(path: &Path) -> io::Result<(Self, WorkerGuard)> {
+        let file = OpenOptions::new()
+            .append(true)
+            .create(true)
+            .mode(0o600)
+            .open(path)?;
+        let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINE_COUNT);
+        let (writer, guard) = builder.finish(file);
+        Ok((Self(writer), guard))
+    }
+
+    pub(super) fn count_dropped_lines(&self) -> usize {
+        self.0.error_counter().dropped_lines()
+    }
+}
+
+pub async fn record_request(
+    State(gateway): SharedGateway,
+    Extension(peer): Extension<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let started_at = Instant::now();
+    let method = METHODS.into_iter().find(|name| request.method() == name);
+    let method = method.unwrap_or("other");
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    let access = gateway.tokens.find_access(request.headers());
+    let response = next.run(request).await;
+    let status = response.status().as_u16();
+    let duration = started_at.elapsed();
+    gateway
+        .metrics
+        .record_request(method, route, status, duration);
+    if let Some(AccessLog(writer)) = &gateway.access_log {
+        let record = json!({
+            "time": format_time(read_wall_clock()),
+            "peer": peer,
+            "token": access,
+            "method": method,
+            "route": route,
+            "status": status,
+            "duration_ms": duration.as_micros() as f64 / 1000.0,
+        });
+        let _ = writer.clone().write_all(format!("{record}\n").as_bytes());
+    }
+    response
+}
