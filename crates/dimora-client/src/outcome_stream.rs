@@ -63,6 +63,11 @@ impl Client {
         height.await
     }
 
+    /// Returns the summary of block `height`, on which f+1 nodes agree.
+    pub async fn fetch_block_summary(&self, height: Height) -> Result<BlockSummary, ClientError> {
+        Ok(self.fetch_summaries(height, height).await?[0])
+    }
+
     /// Returns the blocks of `heights` in groups, each block once and in order, and waits for those that do
     /// not exist yet. After an error, start again behind the last block that it has returned.
     pub fn stream_outcomes(

@@ -45,8 +45,9 @@ pub struct DecidedTransfer {
     pub payee: BankId,
     pub money: Money,
     pub status: TransferStatus,
-    /// `None` at the end of a reservation, whose start has it.
-    pub reference: Option<Reference>,
+    pub reference: Reference,
+    /// True if the transfer was pending before.
+    pub is_reservation_end: bool,
     /// The id of the transfer that this one returns.
     pub return_of: Option<TransferId>,
 }
@@ -155,7 +156,8 @@ fn list_decided_transfers(executed: &ExecutedRequest) -> impl Iterator<Item = De
             payee: transfer.payee,
             money: Money { amount, currency },
             status: status.into(),
-            reference: Some(transfer.reference),
+            reference: transfer.reference,
+            is_reservation_end: false,
             return_of: transfer.return_of.map(|it| it.original_id),
         }))
     })
@@ -171,12 +173,14 @@ fn convert_event(event: LedgerEvent, request: Option<&SignedRequest>) -> Option<
             payee,
             money,
             status,
+            reference,
         } => DecidedOutcome::Transfer(DecidedTransfer {
             key,
             payee,
             money,
             status,
-            reference: None,
+            reference,
+            is_reservation_end: true,
             return_of: None,
         }),
         LedgerEvent::EraCommand {

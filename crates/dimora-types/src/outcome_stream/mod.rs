@@ -17,6 +17,7 @@ use crate::hash::{Digest, Hasher};
 use crate::ids::{BankId, Height, Timestamp};
 use crate::money::Money;
 use crate::outcome::{Outcome, TransferStatus};
+use crate::reference::Reference;
 use crate::transfer::TransferKey;
 
 /// The limit on the summaries in one answer.
@@ -65,6 +66,7 @@ pub enum LedgerEvent {
         payee: BankId,
         money: Money,
         status: TransferStatus,
+        reference: Reference,
     },
     /// A command has used up its sequence number.
     Command {

@@ -11,6 +11,7 @@ mod period;
 mod positions;
 mod report;
 mod source;
+mod streamed_transfers;
 mod transfer_row;
 mod transfers;
 mod watch;

@@ -68,8 +68,17 @@ impl PeriodOptions {
 }
 
 impl Period {
+    /// Returns the blocks up to `last_height` that the bounds on heights admit.
+    pub fn list_heights(&self, last_height: Height) -> Range<Height> {
+        self.heights.start.max(1)..self.heights.end.min(last_height + 1)
+    }
+
+    pub fn has_start_time(&self) -> bool {
+        self.times.start > ALL_TIMES.start
+    }
+
     pub fn has_start(&self) -> bool {
-        self.times.start > ALL_TIMES.start || self.heights.start > 0
+        self.has_start_time() || self.heights.start > 0
     }
 
     pub fn has_end(&self) -> bool {

@@ -188,6 +188,14 @@ impl LedgerSource {
         bank.with_context(|| format!("unknown bank {alias:?}: no member has that name, BIC or id"))
     }
 
+    /// Returns `None` if the source is a directory.
+    pub fn get_client(&self) -> Option<&Client> {
+        match &self.backend {
+            Backend::Nodes(client) => Some(client),
+            Backend::Directory(_) => None,
+        }
+    }
+
     /// Returns `None` if some of the entries are pruned or damaged.
     pub async fn read_entries(
         &self,
@@ -198,7 +206,7 @@ impl LedgerSource {
         match &self.backend {
             Backend::Nodes(client) => match scope {
                 EntryScope::All => Ok(client.fetch_account_entries(range).await?),
-                EntryScope::Debits => tolerate_pruning(client.fetch_debits(range).await),
+                EntryScope::Debits => Ok(tolerate_pruning(client.fetch_debits(range).await)?),
             },
             Backend::Directory(copy) => {
                 match (copy.reader).read_selected_history(&range, direction, |_| false)? {
@@ -219,7 +227,9 @@ impl LedgerSource {
         digest: Digest,
     ) -> Result<Option<SignedCommand>> {
         match &self.backend {
-            Backend::Nodes(client) => tolerate_pruning(client.fetch_command(height, digest).await),
+            Backend::Nodes(client) => Ok(tolerate_pruning(
+                client.fetch_command(height, digest).await,
+            )?),
             Backend::Directory(copy) => Ok(copy.reader.read_command(height, &digest)?),
         }
     }
@@ -262,9 +272,9 @@ impl LedgerSource {
     }
 }
 
-fn tolerate_pruning<T>(result: Result<T, ClientError>) -> Result<Option<T>> {
+pub fn tolerate_pruning<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
     match result {
         Err(ClientError::Refused(Refusal::Pruned)) => Ok(None),
-        result => Ok(Some(result?)),
+        result => result.map(Some),
     }
 }

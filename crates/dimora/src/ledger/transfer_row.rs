@@ -2,7 +2,8 @@
 
 use dimora_gateway::export::escape_formula;
 use dimora_types::{
-    AccountEntry, BankId, Currency, Direction, Directory, EntryKind, Height, TransferId,
+    AccountEntry, BankId, BlockSummary, Currency, DecidedTransfer, Direction, Directory, EntryKind,
+    Height, TransferId, TransferStatus,
 };
 use serde::Serialize;
 
@@ -48,6 +49,27 @@ impl TransferRow {
             },
             reason: entry.extras.reject_reason.map(|reason| reason.as_str()),
             reference: Some(entry.reference.to_string()),
+        })
+    }
+
+    /// Returns `None` for a transfer that was rejected at its submission, which has no entry either.
+    pub fn from_outcome(
+        block: &BlockSummary,
+        transfer: &DecidedTransfer,
+        directory: &Directory,
+    ) -> Option<Self> {
+        let is_rejected = matches!(transfer.status, TransferStatus::Rejected(_));
+        (!is_rejected || transfer.is_reservation_end).then(|| Self {
+            height: block.height,
+            time: Some(format_time(block.time)),
+            id: transfer.key.id,
+            payer: get_bank_name(directory, transfer.key.payer),
+            payee: get_bank_name(directory, transfer.payee),
+            amount: transfer.money.amount.format(transfer.money.currency),
+            currency: transfer.money.currency,
+            status: transfer.status.as_str(),
+            reason: transfer.status.reason(),
+            reference: Some(transfer.reference.to_string()),
         })
     }
 }

@@ -1,7 +1,7 @@
 //! `dimora ledger transfers`: one row for each settlement, reservation and release.
 //!
-//! The rows come from the accounts' entries. A rejection has no entry, so only a search by id
-//! finds it, in the id window.
+//! The rows come from the accounts' entries, or for all banks from the nodes' outcome stream. A rejection
+//! has no entry, so only a search by id finds it, in the id window.
 
 use anyhow::Result;
 use clap::Args;
@@ -40,7 +40,7 @@ pub struct TransfersOptions {
 pub(super) struct Search {
     pub source: LedgerSource,
     pub bank: Option<BankId>,
-    id: Option<TransferId>,
+    pub id: Option<TransferId>,
     pub period: Period,
     limit: Option<u64>,
 }
@@ -97,12 +97,17 @@ impl Search {
         ranges.collect()
     }
 
-    /// Passes the selected rows of the accounts' entries to `accept_row`, until that returns false.
+    /// Passes the selected rows to `accept_row`, until that returns false.
     pub(super) async fn read_rows(
         &self,
         expected_count: Option<u64>,
         mut accept_row: impl FnMut(TransferRow) -> Result<bool>,
     ) -> Result<()> {
+        if let Some(client) = self.source.get_client().filter(|_| self.bank.is_none())
+            && let Some(heights) = self.find_streamed_heights(client).await?
+        {
+            return self.read_streamed_rows(client, heights, accept_row).await;
+        }
         let (extract, period) = (&self.source.extract, &self.period);
         let mut ranges = self.list_ranges(self.bank);
         if period.has_start() && !period.is_extract_day {

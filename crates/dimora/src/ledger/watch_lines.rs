@@ -80,7 +80,7 @@ enum LineContent<'a> {
         currency: Currency,
         status: &'static str,
         reason: Option<&'static str>,
-        reference: Option<&'a str>,
+        reference: &'a str,
         #[serde(skip_serializing_if = "Option::is_none")]
         return_of: Option<TransferId>,
     },
@@ -166,7 +166,7 @@ fn list_contents<'a>(
             currency: transfer.money.currency,
             status: transfer.status.as_str(),
             reason: transfer.status.reason(),
-            reference: transfer.reference.as_ref().map(|it| it.as_str()),
+            reference: transfer.reference.as_str(),
             return_of: transfer.return_of,
         },
         DecidedOutcome::Command {

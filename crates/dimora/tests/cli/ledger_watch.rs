@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::admin::{CLUSTER, execute_command, run_as_operator};
 use crate::fixture::{Fixture, Run, format_id, wait_until};
 use crate::format_1::start_format;
-use crate::ledger::{ONLINE, read_ledger, select_fields};
+use crate::ledger::{OFFLINE, ONLINE, read_ledger, select_fields, wait_for_directory};
 
 pub const AUDITOR: &str = "--key auditor.key --timeout 60s";
 
@@ -70,12 +70,17 @@ fn stream_has_each_outcome_once_and_continues_from_every_cursor() {
     send(
         &fixture,
         1,
-        "--to New --amount 5 --two-phase --expires-in 5s",
+        "--to New --amount 5 --two-phase --expires-in 5s --reference late",
     )
     .expect_code(0);
     wait_until("the reservation has expired", || {
         fixture.run_as_bank(1, "account balance").expect_json(0)[0]["reserved"] == "0.00"
     });
+    wait_for_directory(&fixture);
+    let [streamed_rows, entry_rows] = [ONLINE, OFFLINE]
+        .map(|source| read_ledger(&fixture, source, "transfers")["transfers"].take());
+    assert_eq!(entry_rows.as_array().unwrap().len(), 5);
+    assert_eq!(streamed_rows, entry_rows);
     fixture.signal_node(0, Signal::KILL);
 
     let lines = read_lines(&fixture, AUDITOR);
@@ -86,14 +91,14 @@ fn stream_has_each_outcome_once_and_continues_from_every_cursor() {
             ["transfer", "settled", "bank-2", null, "10.00", "a\"b"],
             ["transfer", "rejected", "bank-2", null, "9000000.00", ""],
             ["transfer", "pending", "bank-3", null, "4.00", ""],
-            ["transfer", "settled", "bank-3", null, "4.00", null],
+            ["transfer", "settled", "bank-3", null, "4.00", ""],
             ["command", "executed", null, null, null, null],
             ["action", null, null, null, null, null],
             ["funding", null, null, "New", "7.00", "RTGS-1"],
             ["withdrawal", null, null, "bank-1", "1.00", null],
             ["command", "rejected", null, null, null, null],
-            ["transfer", "pending", "New", null, "5.00", ""],
-            ["transfer", "rejected", "New", null, "5.00", null],
+            ["transfer", "pending", "New", null, "5.00", "late"],
+            ["transfer", "rejected", "New", null, "5.00", "late"],
         ])
     );
     assert_eq!(lines[2]["reason"], "insufficient_funds");
@@ -171,7 +176,8 @@ fn nodes_derive_the_outcomes_of_blocks_from_an_earlier_release() {
         rows.sort();
         rows
     };
-    let mut transfers = read_ledger(&fixture, ONLINE, "transfers")["transfers"].take();
+    wait_for_directory(&fixture);
+    let mut transfers = read_ledger(&fixture, OFFLINE, "transfers")["transfers"].take();
     (transfers.as_array_mut().unwrap().iter_mut()).for_each(|row| row["kind"] = json!("transfer"));
     assert!(list_rows(&lines).len() > 10);
     assert_eq!(list_rows(&lines), list_rows(&transfers));
