@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use dimora_ledger::testing::TestCluster;
+use dimora_ledger::testing::{IdPreload, TestCluster};
+use dimora_storage::testing::{link_preloaded_ids, preload_ids};
 use dimora_storage::{
-    Disk, FileDisk, HistoryPage, Maintenance, Reader, Retention, Store, StoreOptions,
+    Disk, FileDisk, HistoryPage, Maintenance, Reader, RequestOutcome, Retention, Store,
+    StoreOptions,
 };
 use dimora_types::*;
 
@@ -19,8 +21,7 @@ use dimora_types::*;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BANK_COUNT: u32 = 2400;
-/// Random ids are below this, so that they never take the path of time-ordered ids.
-const FIRST_ORDERED_ID: u128 = 1 << 127;
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
 const NODE_COUNT: u8 = 13;
 /// About the size of one statement and one proposal.
 const JOURNAL_RECORD_BYTES: usize = 1600;
@@ -44,9 +45,22 @@ struct Arguments {
     /// Executes blocks without logging them, to fit many ids on a small disk.
     #[arg(long)]
     skip_log: bool,
-    /// Before each interval, stores ids up to the next of these counts. Needs `--skip-log`.
-    #[arg(long, value_delimiter = ',', requires = "skip_log")]
-    stored_id_counts: Vec<u64>,
+    /// Starts with this many ids of all ages.
+    #[arg(long, default_value_t = 0, requires = "preload_directory")]
+    preloaded_id_count: u64,
+    /// Holds the preloaded ids for any number of runs, on the file system of `--directory`. If it does not
+    /// exist, this run only writes it, so that no measured process has the memory of a preload.
+    #[arg(long)]
+    preload_directory: Option<PathBuf>,
+    /// The share of the requests that repeat preloaded ids.
+    #[arg(long, default_value_t = 0.0)]
+    old_id_ratio: f64,
+    /// The time in a time-ordered id is early by up to this much, as with several entry nodes.
+    #[arg(long, default_value_t = 300)]
+    reordering_ms: u64,
+    /// Waits between blocks, so that merges keep up as they would at this rate.
+    #[arg(long)]
+    transfers_per_s: Option<u64>,
     /// Deletes the id runs before each restart, which then builds the index again.
     #[arg(long)]
     rebuild_index: bool,
@@ -76,9 +90,7 @@ struct Workload<'a> {
     arguments: &'a Arguments,
     cluster: TestCluster,
     cumulative_weights: Vec<f64>,
-    next_id: u128,
-    /// The first id of each block of [`Self::store_ids`].
-    stored_ids: Vec<u128>,
+    preload: IdPreload,
     last_block: Option<Arc<Block>>,
 }
 
@@ -94,15 +106,23 @@ impl Workload<'_> {
 
     fn build_request(&mut self, time: Timestamp) -> Result<Arc<SignedRequest>> {
         let (payer, reference) = (self.draw_bank(), "r".repeat(32).parse::<Reference>()?);
+        if rand::random_bool(self.arguments.old_id_ratio) {
+            let old_transfers = self.select_old_transfers(payer);
+            if !old_transfers.is_empty() {
+                return self.wrap_transfers(payer, old_transfers);
+            }
+        }
+        let id_time_ms = time.0 - rand::random_range(0..=self.arguments.reordering_ms);
         let mut transfers = Vec::new();
         while transfers.len() < self.arguments.transfers_per_request as usize {
-            let id = if self.arguments.time_ordered_ids {
-                self.next_id + 1 + transfers.len() as u128
-            } else {
-                rand::random::<u128>() >> 1
+            let id = match self.arguments.time_ordered_ids {
+                true => uuid::Builder::from_unix_timestamp_millis(id_time_ms, &rand::random())
+                    .into_uuid()
+                    .into(),
+                false => TransferId::generate(),
             };
             let (payee, amount) = (self.draw_bank(), Amount(rand::random_range(1..100_000)));
-            let transfer = Transfer::new(id.into(), payee, amount, Currency::EUR, time);
+            let transfer = Transfer::new(id, payee, amount, Currency::EUR, time);
             transfers.extend((payee != payer).then_some(Transfer {
                 reference: reference.clone(),
                 repeat_checks: RepeatChecks {
@@ -115,35 +135,21 @@ impl Workload<'_> {
                 ..transfer
             }));
         }
-        self.next_id += transfers.len() as u128;
         self.wrap_transfers(payer, transfers)
     }
 
-    /// Ordered ids of rejected transfers are the fastest to store, and give the same runs.
-    fn store_ids(&mut self, store: &mut Store, id_count: u64) -> Result<()> {
-        while self.next_id - FIRST_ORDERED_ID < id_count.into() {
-            let (bank, time, first_id) = (BankId(1), self.get_time(), self.next_id + 1);
-            self.next_id += 5000;
-            self.stored_ids.push(first_id);
-            let create = |id: u128| Transfer::new(id.into(), bank, Amount(0), Currency::EUR, time);
-            let request =
-                self.wrap_transfers(bank, (first_id..=self.next_id).map(create).collect())?;
-            store.executor.execute(&self.append_block(vec![request]))?;
-        }
-        // Ids never arrive this fast, so the merges that lag behind are finished first.
-        loop {
-            let start = read_background_cpu_time()?;
-            store.executor.finish_block()?;
-            std::thread::sleep(Duration::from_millis(300));
-            if read_background_cpu_time()? - start < Duration::from_millis(1) {
-                return Ok(store.executor.write_checkpoint()?);
-            }
-        }
+    /// Returns preloaded transfers of `payer` that are retained for another hour.
+    fn select_old_transfers(&self, payer: BankId) -> Vec<Transfer> {
+        let end_time = self.get_time().saturating_add(Duration::from_secs(3600));
+        let indexes = (0..self.arguments.transfers_per_request)
+            .filter_map(|_| self.preload.select_index(payer, rand::random()))
+            .filter(|index| self.preload.get_expiry(*index) > end_time);
+        indexes.map(|it| self.preload.build_transfer(it)).collect()
     }
 
     fn get_time(&self) -> Timestamp {
         let height = self.last_block.as_ref().map_or(0, |block| block.height());
-        Timestamp(1_800_000_000_000 + 20 * height)
+        Timestamp(START_TIME.0 + 20 * height)
     }
 
     fn append_block(&mut self, requests: Vec<Arc<SignedRequest>>) -> Arc<Block> {
@@ -180,20 +186,6 @@ impl Workload<'_> {
         let requests = requests.collect::<Result<_>>()?;
         Ok(self.append_block(requests))
     }
-
-    /// Fails unless the index finds one id of each stored block, and none that is not stored.
-    fn check_stored_ids(&self, store: &mut Store) -> Result<()> {
-        let mut count_records =
-            |id: u128| -> Result<usize> { Ok(store.executor.find_records(id.into(), 1..2)?.len()) };
-        for &id in &self.stored_ids {
-            ensure!(count_records(id)? == 1, "the stored id {id} is not found");
-            ensure!(
-                count_records(id - FIRST_ORDERED_ID)? == 0,
-                "an id that is not stored is found"
-            );
-        }
-        Ok(())
-    }
 }
 
 fn main() -> Result<()> {
@@ -209,12 +201,13 @@ fn main() -> Result<()> {
         Some(*sum)
     });
     let (cluster, cumulative_weights) = (TestCluster::from_spec(spec), weights.collect());
+    let mut preload = IdPreload::new(&cluster.file, arguments.preloaded_id_count, START_TIME);
+    preload.is_time_ordered = arguments.time_ordered_ids;
     let mut workload = Workload {
         arguments,
         cluster,
         cumulative_weights,
-        next_id: FIRST_ORDERED_ID,
-        stored_ids: Vec::new(),
+        preload,
         last_block: None,
     };
     let options = StoreOptions {
@@ -223,13 +216,32 @@ fn main() -> Result<()> {
         ..StoreOptions::default()
     };
     let cluster = workload.cluster.file.clone();
+    if let Some(source) = &arguments.preload_directory {
+        if !source.exists() {
+            std::fs::create_dir(source)?;
+            let (start, disk) = (Instant::now(), Arc::new(FileDisk::open(source)?));
+            preload_ids(&(disk as Arc<dyn Disk>), &cluster, &preload, &options)?;
+            println!(
+                "preloaded in {:.1?}; run this again to measure",
+                start.elapsed()
+            );
+            return Ok(());
+        }
+        link_preloaded_ids(source, directory.path(), &cluster, options.clone())?;
+    }
+    if arguments.evict_cache {
+        evict_cache(directory.path(), &mpsc::channel().1);
+    }
+    let start = Instant::now();
     let mut store = Store::open_directory(directory.path(), &cluster, options.clone())?;
+    println!(
+        "start {:.0?}, with {}",
+        start.elapsed(),
+        read_status("VmRSS:")?
+    );
     for interval in 1..=arguments.interval_count {
         let transfer_count = arguments.transfer_count / arguments.interval_count;
-        if let Some(id_count) = arguments.stored_id_counts.get(interval as usize - 1) {
-            workload.store_ids(&mut store, *id_count)?;
-        }
-        let total_count = (workload.next_id - FIRST_ORDERED_ID) as u64 + transfer_count;
+        let total_count = arguments.preloaded_id_count + interval * transfer_count;
         println!("up to {total_count} transfers:");
         std::thread::scope(|scope| {
             let (_stop_sender, stop_receiver) = mpsc::channel::<()>();
@@ -249,7 +261,6 @@ fn main() -> Result<()> {
         let start = Instant::now();
         store = Store::open_directory(directory.path(), &cluster, options.clone())?;
         println!("  restart {:.0?}", start.elapsed());
-        workload.check_stored_ids(&mut store)?;
         print_disk_usage(directory.path(), total_count)?;
     }
     Ok(())
@@ -289,7 +300,13 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
     let mut maintenance = Maintenance::new(store.reader.clone(), retention.unwrap_or_default())?;
     let (mut prepare_time, mut seal_time) = (Duration::ZERO, Duration::ZERO);
     let background_start = read_background_cpu_time()?;
-    for _ in 0..transfer_count / (arguments.transfers_per_request * arguments.requests_per_block) {
+    let (started_at, io_start) = (Instant::now(), read_io_counters()?);
+    let block_transfer_count = arguments.transfers_per_request * arguments.requests_per_block;
+    for index in 0..transfer_count / block_transfer_count {
+        if let Some(rate) = arguments.transfers_per_s {
+            let due = Duration::from_secs_f64((index * block_transfer_count) as f64 / rate as f64);
+            std::thread::sleep(due.saturating_sub(started_at.elapsed()));
+        }
         let block = workload.build_block()?;
         if !arguments.skip_log {
             let (blocks, journal_records) =
@@ -316,9 +333,13 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
         seal_time += applied_at.elapsed();
         store.executor.finish_block()?;
         execution_times.push(start.elapsed());
-        let is_expected =
-            |result: &TransferResult| !result.is_duplicate && result.status.is_success();
-        for outcome in executed.outcomes.iter().map(|result| &result.outcome) {
+        for (request, RequestOutcome { outcome, .. }) in block.requests().zip(&executed.outcomes) {
+            let is_old = request
+                .get_transfer(0)
+                .is_some_and(|it| it.created_at < START_TIME);
+            let is_expected = |result: &TransferResult| {
+                result.is_duplicate == is_old && result.status.is_success()
+            };
             let is_right =
                 matches!(outcome, Outcome::Transfers(all) if all.iter().all(is_expected));
             ensure!(is_right, "unexpected outcome {outcome:?}");
@@ -331,6 +352,10 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
     let (prepare_ns, seal_ns) = (divide(prepare_time), divide(seal_time));
     let apply_ns = execution_ns - prepare_ns - seal_ns;
     println!("  stages: prepare {prepare_ns} ns, apply {apply_ns} ns, seal {seal_ns} ns");
+    let io_end = read_io_counters()?;
+    let [read_count, written_bytes] =
+        [0, 1].map(|index| (io_end[index] - io_start[index]) as f64 / transfer_count as f64);
+    println!("  per transfer: {read_count:.4} read calls, {written_bytes:.0} bytes written");
     print_latency("block execution", execution_times);
     print_latency("group commit", commit_times);
     if !arguments.skip_log && arguments.local_segment_count.is_none() {
@@ -339,13 +364,31 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
             measure_history(&store.reader, bank, accounts[0].entry_count)?;
         }
     }
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let peak = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:"))
-        .unwrap_or_default();
-    println!("  peak memory {}", peak.trim());
+    println!(
+        "  memory {}, at most {}",
+        read_status("VmRSS:")?,
+        read_status("VmHWM:")?
+    );
     Ok(())
+}
+
+fn read_proc_field(path: &str, prefix: &str) -> Result<String> {
+    let text = std::fs::read_to_string(path)?;
+    let value = text.lines().find_map(|line| line.strip_prefix(prefix));
+    Ok(value
+        .with_context(|| format!("{path} lacks {prefix}"))?
+        .trim()
+        .to_owned())
+}
+
+fn read_status(prefix: &str) -> Result<String> {
+    read_proc_field("/proc/self/status", prefix)
+}
+
+/// Returns the read calls and the written bytes of this process, whether or not a cache served them.
+fn read_io_counters() -> Result<[u64; 2]> {
+    let read_counter = |prefix| anyhow::Ok(read_proc_field("/proc/self/io", prefix)?.parse()?);
+    Ok([read_counter("syscr:")?, read_counter("wchar:")?])
 }
 
 fn measure_history(reader: &Reader, bank: BankId, stored_count: u64) -> Result<()> {

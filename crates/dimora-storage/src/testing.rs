@@ -14,7 +14,6 @@ use crate::error::{IoContext, Result};
 use crate::ids::{PageFile, PageFileId};
 use crate::layout::{CHECKPOINT_NAME, FileKind};
 use crate::options::StoreOptions;
-use crate::owner::Owner;
 use crate::state::Checkpoint;
 use crate::store::Store;
 use crate::worker::map_in_parallel;
@@ -80,18 +79,14 @@ fn write_generation(
     Ok(generation)
 }
 
-/// Gives the new directory `target` of `owner` the ids that [`preload_ids`] has written to `source`.
+/// Gives the new directory `target` the ids that [`preload_ids`] has written to `source`.
 /// Both then share the files that never change.
 pub fn link_preloaded_ids(
     source: &Path,
     target: &Path,
     cluster: &ClusterFile,
-    owner: Owner,
+    options: StoreOptions,
 ) -> Result<()> {
-    let options = StoreOptions {
-        owner: Some(owner),
-        ..StoreOptions::default()
-    };
     drop(Store::open_directory(target, cluster, options)?);
     let link_files = || {
         for entry in fs::read_dir(source)? {

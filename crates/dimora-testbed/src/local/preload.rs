@@ -39,7 +39,11 @@ pub fn preload_nodes(deployment: &mut Deployment, scenario: &Scenario) -> Result
             list_journal_writers: |_| Vec::new(),
         };
         let target = deployment.get_node_path(node, "data");
-        link_preloaded_ids(&source, &target, cluster, owner)?;
+        let options = StoreOptions {
+            owner: Some(owner),
+            ..StoreOptions::default()
+        };
+        link_preloaded_ids(&source, &target, cluster, options)?;
     }
     std::fs::remove_dir_all(source)?;
     eprintln!("preloaded {id_count} ids in {:.1?}", start.elapsed());
