@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use dimora_consensus::Input;
+use dimora_storage::BlockPreparer;
 use dimora_transport::Endpoint;
 use dimora_types::{
     ClusterFile, Directory, Height, NodeId, NodeSpec, PruningPermission, PublicKey, Refusal,
@@ -47,6 +48,8 @@ pub struct Context {
     /// The height of the last reply that the core has signed, which the status shows only later.
     pub replied_height: AtomicU64,
     pub entry_watch: EntryWatch,
+    /// Tells admission which ids are old.
+    pub preparer: BlockPreparer,
     pub repair_inbox: RepairInbox,
     pub catch_up_budget: CatchUpBudget,
     pub founding: FoundingGate,

@@ -136,6 +136,7 @@ impl Node {
             cluster: cluster.clone(),
             node,
             metrics: Metrics::new(),
+            preparer: store.executor.get_preparer(),
             directory: directory.into(),
             auditors: store.executor.ledger().auditors().clone().into(),
             is_pruning: matches!(config.retention, Retention::Prune { .. }),

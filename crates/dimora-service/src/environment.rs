@@ -11,6 +11,9 @@ pub struct Environment<'a> {
     /// The core's most recent status.
     pub status: &'a ReplicaStatus,
     pub key_checks: &'a dyn KeyChecks,
+    /// Returns the microseconds that each node will spend on reading the old ids of a request. It can
+    /// be negative, which corrects earlier estimates.
+    pub estimate_read_time_us: &'a dyn Fn(&SignedRequest) -> f64,
 }
 
 /// The checks that need the cluster file's updates and the peers' reports, which the driver has.

@@ -26,6 +26,7 @@ mod environment;
 mod limit;
 mod limits;
 mod member;
+mod old_ids;
 mod pending;
 mod receipts;
 mod recent_receipts;

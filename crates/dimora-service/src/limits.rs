@@ -18,6 +18,10 @@ const RESTRICTED_BYTES_PER_S: usize = 64 << 10;
 /// members' requests, and take 50 ms of a 1 Gbit/s link that serves 12 peers.
 const WINDOW_BYTES: usize = 512 << 10;
 
+/// The time per second for which one bank's old ids may keep every node reading its disk. A bank that
+/// uses all of 13 entry nodes then takes half of the thread that prepares blocks.
+const OLD_ID_US_PER_S: usize = 40_000;
+
 /// A connection that waits longer for two turns in a row is behind. One late turn is a pause of the
 /// thread, after which the socket's backlog is short.
 const MAX_TURN_DELAY_MS: usize = 250;
@@ -105,6 +109,7 @@ pub struct ServiceLimits {
     pub(crate) writes: Limit,
     pub(crate) reads: Limit,
     pub(crate) queries: Limit,
+    pub(crate) old_id_us: Limit,
     pub(crate) turn_delay_ms: Limit,
     /// Its usage is the sum over all shards.
     pub(crate) pending_bytes: Limit,
@@ -137,6 +142,7 @@ impl ServiceLimits {
             writes: create_rate("bank_writes_per_s", bank_limits.writes_per_s),
             reads: create_rate("bank_reads_per_s", bank_limits.reads_per_s),
             queries: create_rate("bank_queries_per_s", bank_limits.queries_per_s),
+            old_id_us: create_limit("bank_old_id_us_per_s", OLD_ID_US_PER_S),
             turn_delay_ms: create_limit("session_delay_ms", MAX_TURN_DELAY_MS),
             pending_bytes: create_limit("pending_bytes", max_pending_bytes),
             share_reduction: create_limit("bank_share_bytes", max_pending_bytes / 2),

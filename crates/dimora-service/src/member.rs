@@ -6,6 +6,7 @@ use dimora_types::{Operation, Refusal, SignedRequest, Submitter};
 
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
+use crate::old_ids::OldIdLimit;
 use crate::traffic::RateLimit;
 
 /// The tokens for each byte of an operator or a node: about 40 signatures per second.
@@ -72,6 +73,7 @@ pub struct Member {
     restricted_bytes: RateLimit,
     writes: RateLimit,
     reads: RateLimit,
+    pub old_ids: OldIdLimit,
     last_invalid_signature_at: Option<Instant>,
 }
 
@@ -82,6 +84,7 @@ impl Member {
             restricted_bytes: RateLimit::new(&limits.restricted_bytes, now),
             writes: RateLimit::new(&limits.writes, now),
             reads: RateLimit::new(&limits.reads, now),
+            old_ids: OldIdLimit::new(&limits.old_id_us, now),
             last_invalid_signature_at: None,
         }
     }

@@ -93,6 +93,8 @@ impl ServiceShard {
             pending.waiters.push(origin.connection);
             return Ok(());
         }
+        let estimate = || (env.estimate_read_time_us)(&request);
+        (member.old_ids).charge_request(request.transfer_count(), estimate, now)?;
         self.pending
             .insert_request(&request, origin.connection, now)?;
         self.effects.push_back(Effect::Verify(Submission {

@@ -108,6 +108,7 @@ impl Shards {
             directory: &directory,
             status: &self.context.get_status(),
             key_checks: &*self.context,
+            estimate_read_time_us: &|request| self.context.preparer.estimate_read_time_us(request),
         };
         let mut result = Ok(());
         self.drive_shard(self.find_shard(request.submitter()), |shard, now| {

@@ -131,6 +131,7 @@ impl Fixture {
         is_resend: bool,
     ) -> Result<(), Refusal> {
         let env = Environment {
+            estimate_read_time_us: &|_| 0.0,
             directory: &self.directory,
             status: &self.status,
             key_checks: &self.key_checks,

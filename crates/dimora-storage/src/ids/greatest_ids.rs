@@ -1,7 +1,7 @@
 //! Each payer's greatest id. A greater one is new, whatever ids other payers have sent.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::TransferKey;
+use dimora_types::{BankId, TransferKey};
 
 use super::key::get_id_time;
 
@@ -21,6 +21,15 @@ impl GreatestIds {
     pub fn is_exceeded_by(&self, key: &TransferKey) -> bool {
         let greatest = self.0.get(key.payer.0 as usize);
         greatest.is_none_or(|ids| ids[select_kind(key)] < u128::from_be_bytes(key.id.0))
+    }
+
+    /// Returns the time in the greatest time-ordered id of `payer`, or 0.
+    pub fn get_greatest_time(&self, payer: BankId) -> u64 {
+        let greatest = self
+            .0
+            .get(payer.0 as usize)
+            .map_or(0, |[_, ordered]| *ordered);
+        get_id_time(greatest.into()).map_or(0, u64::from)
     }
 
     /// `key.payer` must be a registered bank or `NO_BANK`, since those have dense ids.

@@ -19,9 +19,9 @@ pub(super) struct HashedView {
 
 /// A run whose filter the key at `key_index` has passed.
 pub(super) struct FilterMatch<'a> {
-    pub key_index: usize,
+    key_index: usize,
     hash: IdHash,
-    run: &'a Run,
+    pub run: &'a Run,
 }
 
 impl HashedView {
@@ -45,34 +45,6 @@ impl HashedView {
             shard_indexes,
             shard_bit_count,
         }
-    }
-
-    /// Calls `report_match` with the key index and the page of each entry of the runs beyond `cover`
-    /// that has one of `hashes`. All reads are requested before the first is awaited.
-    pub fn search_runs(
-        &self,
-        hashes: &[(usize, IdHash)],
-        cover: Option<u64>,
-        mut report_match: impl FnMut(usize, u64),
-    ) -> Result<()> {
-        let matches = self.test_filters(hashes, cover);
-        if matches.len() > 1 {
-            for FilterMatch { hash, run, .. } in &matches {
-                run.prefetch_candidates(hash.expand_bits())?;
-            }
-        }
-        for FilterMatch {
-            key_index,
-            hash,
-            run,
-        } in matches
-        {
-            let bytes = run.read_candidates(hash.expand_bits())?;
-            for entry in IdEntry::decode_entries(&bytes).filter(|entry| entry.hash == hash) {
-                report_match(key_index, entry.page_number);
-            }
-        }
-        Ok(())
     }
 
     /// Tests the filters of the runs beyond `cover`. It reads no file.
@@ -111,4 +83,24 @@ impl HashedView {
         }
         matches
     }
+}
+
+/// Calls `report_match` with the key index and the page of each entry that has the hash of one of
+/// `matches`. All reads are requested before the first is awaited.
+pub(super) fn search_buckets(
+    matches: &[FilterMatch<'_>],
+    mut report_match: impl FnMut(usize, u64),
+) -> Result<()> {
+    if matches.len() > 1 {
+        for FilterMatch { hash, run, .. } in matches {
+            run.prefetch_candidates(hash.expand_bits())?;
+        }
+    }
+    for filter_match in matches {
+        let bytes = (filter_match.run).read_candidates(filter_match.hash.expand_bits())?;
+        for entry in IdEntry::decode_entries(&bytes).filter(|it| it.hash == filter_match.hash) {
+            report_match(filter_match.key_index, entry.page_number);
+        }
+    }
+    Ok(())
 }

@@ -22,6 +22,7 @@ mod open;
 mod page_file;
 mod page_store;
 mod prepared;
+mod read_cost;
 mod rebuild;
 mod spill;
 mod trees;
@@ -43,6 +44,7 @@ pub(crate) use page_file::{PageFile, PageFileId};
 use page_store::PageStore;
 pub(crate) use prepared::{IdProber, ProbedKeys};
 use prepared::{Probe, ProbeResult};
+use read_cost::ReadCost;
 use trees::{TreeMerger, plan_tree_merge};
 use view::IdView;
 
@@ -76,7 +78,7 @@ pub(crate) struct IdIndex {
     /// Those of the current block.
     probed: ProbedKeys,
     /// See [`IdProber`].
-    origin: Arc<()>,
+    read_cost: Arc<ReadCost>,
     /// The key of the last lookup, which is usually the next to be written.
     last_lookup: Option<(TransferKey, IndexKey)>,
 }
@@ -119,7 +121,8 @@ impl IdIndex {
         if !self.view.may_have_key(key) {
             return Ok(None);
         }
-        let candidates = (self.view).list_candidates([(0, index_key)].into_iter(), None)?;
+        let search = (self.view).plan_search([(0, index_key)].into_iter(), None);
+        let candidates = search.read_candidates()?;
         let page_numbers = candidates.iter().map(|candidate| candidate.page_number);
         search_pages(&mut self.pages, &self.hasher, page_numbers, key)
     }
@@ -127,7 +130,7 @@ impl IdIndex {
     pub fn get_prober(&self) -> IdProber {
         IdProber {
             view: self.view.clone(),
-            origin: self.origin.clone(),
+            read_cost: self.read_cost.clone(),
         }
     }
 

@@ -5,12 +5,14 @@
 //! `retain_until`, whatever merges follow, so only those runs are searched again.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use dimora_types::{TransferKey, TransferRecord};
 
 use super::key::IndexKey;
 use super::memtable::Memtable;
 use super::page_file::PageFile;
+use super::read_cost::ReadCost;
 use super::view::{Candidate, IdView};
 use crate::error::Result;
 
@@ -21,8 +23,8 @@ const PREFETCH_COUNT: usize = 64;
 #[derive(Clone)]
 pub(crate) struct IdProber {
     pub(super) view: Arc<IdView>,
-    /// Its address identifies the index.
-    pub(super) origin: Arc<()>,
+    /// All probers of an index share it, so its address identifies the index.
+    pub(super) read_cost: Arc<ReadCost>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +52,8 @@ pub(crate) struct ProbedKeys {
     prefetched_count: usize,
     /// The greatest among the views that `probes` were matched with.
     cover: Option<u64>,
-    origin: Arc<()>,
+    /// That of the prober.
+    origin: Arc<ReadCost>,
 }
 
 impl IdProber {
@@ -61,7 +64,7 @@ impl IdProber {
         });
         let probed = ProbedKeys {
             probes: probes.collect(),
-            origin: self.origin.clone(),
+            origin: self.read_cost.clone(),
             ..ProbedKeys::default()
         };
         self.update_probes(keys, Some(probed))
@@ -73,7 +76,7 @@ impl IdProber {
         keys: &[TransferKey],
         probed: Option<ProbedKeys>,
     ) -> Result<ProbedKeys> {
-        let Some(mut probed) = probed.filter(|it| Arc::ptr_eq(&it.origin, &self.origin)) else {
+        let Some(mut probed) = probed.filter(|it| Arc::ptr_eq(&it.origin, &self.read_cost)) else {
             return self.probe_keys(keys);
         };
         if probed.cover >= self.view.cover {
@@ -84,8 +87,10 @@ impl IdProber {
                 probe.result != ProbeResult::Unknown && self.view.may_have_key(key)
             })
             .map(|(key_index, (probe, _))| (key_index, probe.key));
-        let candidates = self.view.list_candidates(open_keys, probed.cover)?;
-        probed.read_records(keys, candidates, &self.view.page_files)?;
+        let search = self.view.plan_search(open_keys, probed.cover);
+        let started_at = Instant::now();
+        probed.read_records(keys, search.read_candidates()?, &self.view.page_files)?;
+        (self.read_cost).record_reads(search.count_old_keys(keys), started_at.elapsed());
         probed.cover = self.view.cover;
         Ok(probed)
     }

@@ -11,7 +11,7 @@ const BLOCK_SLOT_COUNT: usize = u64::BITS as usize;
 /// A lookup reads two adjacent blocks.
 pub(super) const MIN_BLOCK_COUNT: usize = 2;
 
-pub(super) const MAX_COLUMN_COUNT: usize = 10;
+pub(super) const MAX_COLUMN_COUNT: usize = 8;
 
 struct Equation {
     first_slot: usize,

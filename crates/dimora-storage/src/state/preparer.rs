@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_ledger::PreparedBlock;
-use dimora_types::Block;
+use dimora_types::{Block, SignedRequest};
 use parking_lot::Mutex;
 
 use super::id_logs::PerLog;
@@ -51,6 +51,13 @@ impl BlockPreparer {
         let replaced = std::mem::replace(&mut *self.0.lock(), probers);
         // Closing a removed file frees its blocks, which must not happen under the lock.
         drop(replaced);
+    }
+
+    /// Returns the microseconds for which the old ids of `request` would delay [`Self::prepare_block`].
+    /// It reads no file. It is negative for new random ids, to cancel those that seem old by chance.
+    pub fn estimate_read_time_us(&self, request: &SignedRequest) -> f64 {
+        let prober = self.0.lock().window.clone();
+        prober.estimate_read_time_us(request)
     }
 
     pub fn prepare_block(&self, block: &Block) -> Preparation {

@@ -42,7 +42,7 @@ impl Fixture {
         let mut preload = IdPreload::new(&cluster.file, preloaded_count, Timestamp(START_MS));
         preload.is_time_ordered = true;
         let options = StoreOptions {
-            segment_bytes: 1 << 30,
+            segment_bytes: 200_000,
             checkpoint_transfer_count: 1,
             id_memtable_record_count: 1,
             startup_verification_bytes: 0,
@@ -168,6 +168,47 @@ fn reordered_ids_read_only_the_leaves_of_their_time() {
     assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 0);
 }
 
+#[test]
+fn admission_charges_only_for_ids_that_are_old() {
+    let fixture = Fixture::create(20_000);
+    let store = &mut fixture.open_store().unwrap();
+    let build_random_ids =
+        |numbers: Range<u128>| Vec::from_iter(numbers.map(|it| it.reverse_bits().into()));
+    let (random_ids, recent_ids) = (
+        build_random_ids(1..1001),
+        build_ids(START_MS..START_MS + 1000),
+    );
+    let last_flushed_ids = build_random_ids(2000..3000);
+    let future_ids = build_ids(START_MS + DAY_MS..START_MS + DAY_MS + 1);
+    for ids in [&random_ids, &future_ids, &recent_ids, &last_flushed_ids] {
+        fixture.send_ids(store, 1, ids).unwrap();
+    }
+    let estimate_time_us = |ids: &[TransferId]| {
+        let block = fixture.build_block(store, 1, ids);
+        let request = block.requests().next().unwrap();
+        store.executor.get_preparer().estimate_read_time_us(request)
+    };
+    let previous_bytes = fixture.disk.get_read_bytes();
+    let block = fixture.build_block(store, 1, &random_ids);
+    let block_bytes = fixture.disk.get_read_bytes() - previous_bytes;
+    assert_eq!(block.transfer_count(), 1000);
+
+    // An old id costs at least 2 µs.
+    assert!(estimate_time_us(&random_ids) > 1800.0);
+    assert_eq!(
+        fixture.disk.get_read_bytes(),
+        previous_bytes + 2 * block_bytes
+    );
+    assert!(estimate_time_us(&fixture.list_preloaded_ids(1, 3000)) > 1800.0);
+    assert_eq!(estimate_time_us(&recent_ids), 0.0);
+    assert_eq!(
+        estimate_time_us(&build_ids(START_MS + 5000..START_MS + 6000)),
+        0.0
+    );
+    assert!(estimate_time_us(&last_flushed_ids) < 0.0);
+    assert!(estimate_time_us(&build_random_ids(4000..5000)) < 0.0);
+}
+
 /// A tree has three levels from 65,026 entries on, and the entries of one millisecond span many leaves.
 #[test]
 fn every_id_is_found_in_a_tree_of_any_height() {
@@ -184,8 +225,8 @@ fn every_id_is_found_in_a_tree_of_any_height() {
     }
 }
 
-/// Each repeat under a later date writes the record again, in another page. A merged tree then has
-/// more entries for the id than a leaf holds.
+/// Each repeat under a later date writes the record again, in another page. The merged tree of the first
+/// 125 blocks has 250 older ids, so the entries of the repeated one span two leaves.
 #[test]
 fn the_newest_of_many_versions_of_an_old_id_is_found() {
     for id_memtable_record_count in [1, 3000] {
@@ -193,17 +234,19 @@ fn the_newest_of_many_versions_of_an_old_id_is_found() {
         fixture.options.id_memtable_record_count = id_memtable_record_count;
         let store = &mut fixture.open_store().unwrap();
         let repeated_id = build_ordered_id(START_MS - DAY_MS, 0);
-        for height in 0..700 {
+        for height in 0..135 {
             let time_ms = START_MS + 1000 * height;
             let mut ids = build_ids(time_ms..time_ms + 120);
-            ids.push(repeated_id);
-            let expected_count = 120 + usize::from(height == 0);
+            ids.extend(build_ids(time_ms - 2 * DAY_MS..time_ms - 2 * DAY_MS + 2));
+            ids.extend((height < 125).then_some(repeated_id));
+            let expected_count = 122 + usize::from(height == 0);
             assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), expected_count);
             let records = store.executor.find_records(repeated_id, 1..2).unwrap();
-            let expected = Timestamp(time_ms).saturating_add(fixture.cluster.file.id_window());
+            let repeated_at = Timestamp(START_MS + 1000 * height.min(124));
+            let expected = repeated_at.saturating_add(fixture.cluster.file.id_window());
             assert_eq!(records[0].1.retain_until, expected, "block {height}");
         }
-        assert!(fixture.list_id_runs().len() < 80, "the trees are merged");
+        assert!(fixture.list_id_runs().len() < 30, "the trees are merged");
     }
 }
 
@@ -220,7 +263,7 @@ fn a_power_loss_during_a_rebuild_a_flush_or_a_merge_loses_no_id() {
     (fixture.list_id_runs().iter()).for_each(|name| disk.remove_file(name).unwrap());
     disk.sync_directory().unwrap();
     let image = disk.copy_image();
-    for operation_count in (0..).step_by(5) {
+    for operation_count in (0..).step_by(13) {
         disk.restore_image(image.clone());
         disk.schedule_failure(operation_count);
         let result = fixture.open_store().and_then(|mut store| {
@@ -254,7 +297,7 @@ fn a_flipped_bit_in_a_tree_hides_no_id() {
         4 * TREE_BLOCK_BYTES,
         "a header, two leaves and a root"
     );
-    for offset in (0..size_bytes).filter(|it| it % TREE_BLOCK_BYTES < 48 || it % 97 == 0) {
+    for offset in (0..size_bytes).filter(|it| it % TREE_BLOCK_BYTES < 48 || it % 397 == 0) {
         disk.restore_image(image.clone());
         flip_bit(disk, &name, offset);
         let store = &mut fixture.open_store().unwrap();

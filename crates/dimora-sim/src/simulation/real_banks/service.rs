@@ -184,6 +184,8 @@ impl Simulation {
         let ledger = process.executor.ledger();
         let service = process.service.as_mut().expect("`real_banks` is set");
         let env = Environment {
+            // A simulated disk takes no time to read.
+            estimate_read_time_us: &|_| 0.0,
             directory: ledger.directory(),
             status: &service.status,
             key_checks: &LedgerKeyChecks(ledger),

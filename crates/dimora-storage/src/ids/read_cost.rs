@@ -1,0 +1,79 @@
+//! Estimates, from memory alone, the time that the old ids of a request will take to read.
+//!
+//! Every node reads them before it can execute any later block, so admission charges the bank for that
+//! time. No outcome depends on the estimate. `journal/old-id-limit.md` has the measurements.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use dimora_types::{SignedRequest, TransferKey};
+
+use super::key::{IndexKey, get_id_time};
+use super::prepared::IdProber;
+
+/// The time per old id until one is measured, which is that of a cold page cache, and its bounds.
+const INITIAL_KEY_TIME_NS: u32 = 30_000;
+const MIN_KEY_TIME_NS: u32 = 2000;
+const MAX_KEY_TIME_NS: u32 = 200_000;
+
+/// The mean follows about this many of the latest old ids.
+const AVERAGED_KEY_COUNT: usize = 1000;
+
+/// The estimate tests one id in this many, and at least this many ids.
+const SAMPLE_STRIDE: usize = 16;
+
+/// Fewer than one new random id in this many passes a filter by chance.
+const FALSE_MATCH_DIVISOR: f64 = 16.0;
+
+/// The mean time that the reads for one old id have taken, in nanoseconds.
+pub(super) struct ReadCost(AtomicU32);
+
+impl Default for ReadCost {
+    fn default() -> Self {
+        Self(INITIAL_KEY_TIME_NS.into())
+    }
+}
+
+impl ReadCost {
+    pub fn record_reads(&self, old_key_count: usize, time: Duration) {
+        if old_key_count == 0 {
+            return;
+        }
+        let earlier_ns = f64::from(self.0.load(Ordering::Relaxed)) * AVERAGED_KEY_COUNT as f64;
+        let total_ns = earlier_ns + time.as_nanos() as f64;
+        let mean_ns = (total_ns / (AVERAGED_KEY_COUNT + old_key_count) as f64) as u32;
+        (self.0).store(
+            mean_ns.clamp(MIN_KEY_TIME_NS, MAX_KEY_TIME_NS),
+            Ordering::Relaxed,
+        );
+    }
+}
+
+impl IdProber {
+    /// Returns microseconds. New random ids make it negative, to cancel those that seem old by chance.
+    pub fn estimate_read_time_us(&self, request: &SignedRequest) -> f64 {
+        let (Some(payer), id_count @ 1..) =
+            (request.submitter().as_bank(), request.transfer_count())
+        else {
+            return 0.0;
+        };
+        let stride = (id_count / SAMPLE_STRIDE).clamp(1, SAMPLE_STRIDE);
+        // A bank must not know which ids are tested.
+        let ids = request.transfer_ids().skip(rand::random_range(0..stride));
+        let keys = Vec::from_iter(ids.step_by(stride).map(|id| TransferKey { payer, id }));
+        let view = &self.view;
+        let open_keys = (keys.iter().enumerate())
+            .filter(|(_, key)| view.may_have_key(key))
+            .map(|(index, key)| (index, IndexKey::compute(&view.hasher, key)));
+        let old_count = view.plan_search(open_keys, None).count_old_keys(&keys);
+        let random_count = keys
+            .iter()
+            .filter(|it| get_id_time(it.id).is_none())
+            .count();
+        let charged_count = old_count as f64 - random_count as f64 / FALSE_MATCH_DIVISOR;
+        // An undated id has a marker to read too, and a text id has guards.
+        let lookups_per_sample = request.operation_count() as f64 / keys.len() as f64;
+        let key_time_us = f64::from(self.read_cost.0.load(Ordering::Relaxed)) / 1000.0;
+        charged_count * lookups_per_sample * key_time_us
+    }
+}
