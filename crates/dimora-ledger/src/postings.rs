@@ -3,9 +3,10 @@
 
 use std::ops::Range;
 
+use borsh::BorshSerialize;
 use dimora_types::{
     AccountEntry, Amount, Balance, BankId, Currency, Digest, Direction, EntryExtras, EntryKind,
-    Height, Reference, Timestamp, TransferId, decode, encode,
+    Height, Reference, Timestamp, TransferId, decode,
 };
 
 use crate::history::{EntryContent, EntryPosition};
@@ -27,7 +28,8 @@ pub(crate) struct PostingContent<'a> {
     pub amount: Amount,
     pub currency: Currency,
     pub reference: &'a Reference,
-    pub extras: &'a EntryExtras,
+    /// They are not empty.
+    pub extras: Option<&'a EntryExtras>,
     pub source: Option<TransferSource>,
 }
 
@@ -106,8 +108,8 @@ impl BlockPostings {
     pub(crate) fn push(&mut self, content: &PostingContent<'_>, sides: [Option<PostingSide>; 2]) {
         let (offset, reference) = (self.bytes.len(), content.reference.as_bytes());
         self.bytes.extend_from_slice(reference);
-        if !content.extras.is_empty() {
-            self.bytes.extend(encode(content.extras));
+        if let Some(extras) = content.extras {
+            (extras.serialize(&mut self.bytes)).expect("writing to a Vec cannot fail");
         }
         self.rows.push(Posting {
             kind: content.kind,

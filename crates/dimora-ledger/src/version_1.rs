@@ -1,29 +1,51 @@
 //! What only rule version 1 needs: the hash and the encoding of its books, and the upgrade from it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::push_varints;
-use dimora_types::{BankId, Digest, Hasher, MAX_CURRENCY_COUNT, RuleVersion, View, decode_list};
+use dimora_types::{
+    BankId, Digest, Hasher, MAX_CURRENCY_COUNT, RuleVersion, TransferKey, View, decode_list,
+};
 
-use crate::books::{BookChanges, Books, encode_accounts};
+use crate::books::{BookChanges, Books, PendingChange, StoredPending, encode_accounts};
 use crate::ledger::Ledger;
 use crate::limits::MAX_PENDING_COUNT;
 use crate::seal::Sealer;
+use crate::shared_list::SharedList;
 
 /// The banks are hashed in partitions of consecutive ids.
 const PARTITION_BANK_COUNT: u32 = 16;
 
-/// The digest of each partition.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct PartitionDigests(Vec<[u8; 32]>);
+pub(crate) struct PartitionDigests {
+    partitions: Vec<[u8; 32]>,
+    /// The key of each pending transfer, in the order of the list.
+    pending_keys: Vec<TransferKey>,
+    pending_digests: BTreeMap<TransferKey, Digest>,
+}
 
 impl PartitionDigests {
+    fn apply_pending_change(&mut self, change: &PendingChange) {
+        match change {
+            PendingChange::Push(stored) => {
+                self.pending_keys.push(stored.get_key());
+                (self.pending_digests).insert(stored.get_key(), stored.compute_digest());
+            }
+            PendingChange::SwapRemove(index) => {
+                (self.pending_digests).remove(&self.pending_keys.swap_remove(*index));
+            }
+            PendingChange::Clear => unreachable!("only the upgrades clear the list"),
+        }
+    }
+
     /// Returns the digest of `books`, of which `changes` are new since the last call.
     pub fn compute_digest(&mut self, books: &Books, changes: &BookChanges) -> Digest {
+        (changes.pending.iter()).for_each(|change| self.apply_pending_change(change));
         let bank_count = books.list_books().len() as u32;
-        (self.0).resize(bank_count.div_ceil(PARTITION_BANK_COUNT) as usize, [0; 32]);
+        (self.partitions).resize(bank_count.div_ceil(PARTITION_BANK_COUNT) as usize, [0; 32]);
         let banks = changes.books.iter().map(|(bank, _)| bank);
         let mut partitions: Vec<_> = banks.map(|it| (it.0 - 1) / PARTITION_BANK_COUNT).collect();
         partitions.dedup();
@@ -34,14 +56,18 @@ impl PartitionDigests {
             for bank in (first_bank..=last_bank).map(BankId) {
                 encode_accounts(books.get_accounts(bank), &mut buffer);
                 push_varints([books.pending.count_for_payer(bank) as u64], &mut buffer);
-                for stored in books.pending.list_for_payer(bank) {
-                    buffer.extend_from_slice(&stored.compute_digest().0);
+                let [first, last] = [0, u128::MAX].map(|id| TransferKey {
+                    payer: bank,
+                    id: id.into(),
+                });
+                for (_, digest) in self.pending_digests.range(first..=last) {
+                    buffer.extend_from_slice(&digest.0);
                 }
             }
             let mut hasher = Hasher::new("dimora/partition/1");
-            self.0[partition as usize] = hasher.add_bytes(&buffer).finish().0;
+            self.partitions[partition as usize] = hasher.add_bytes(&buffer).finish().0;
         }
-        let digests = self.0.as_flattened();
+        let digests = self.partitions.as_flattened();
         Hasher::new("dimora/books/1").add_bytes(digests).finish()
     }
 }
@@ -50,10 +76,8 @@ impl Ledger {
     /// Migrates the state to rule version 2, before the first such block, which is in `view`.
     pub(crate) fn upgrade_from_version_1(&mut self, view: View) {
         // A version 1 snapshot does not keep the order of the pending transfers.
-        let list = self.books.pending.take_list();
-        let mut sorted: Vec<_> = list.iter().collect();
-        sorted.sort_by_cached_key(|stored| stored.get_key());
-        for stored in sorted {
+        self.partition_digests = PartitionDigests::default();
+        for stored in sort_by_key(&self.books.pending.take_list()) {
             (self.books.pending).insert(stored.get_key().payer, &stored.decode());
         }
         self.sealer.submit_step(Sealer::start_running_hashes);
@@ -69,10 +93,11 @@ impl Ledger {
 
     /// Writes what follows the id log in a snapshot.
     pub(crate) fn write_version_1(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let mut sorted = sort_by_key(self.books.pending.list()).into_iter();
         for (bank, book) in self.books.list_books() {
             let pending_count = self.books.pending.count_for_payer(bank) as u32;
             (&book.accounts[..], pending_count).serialize(bytes)?;
-            for stored in self.books.pending.list_for_payer(bank) {
+            for stored in sorted.by_ref().take(pending_count as usize) {
                 bytes.extend_from_slice(stored.get_encoding(RuleVersion::V1));
             }
         }
@@ -97,4 +122,10 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+fn sort_by_key(list: &SharedList<StoredPending>) -> Vec<&StoredPending> {
+    let mut sorted: Vec<_> = list.iter().collect();
+    sorted.sort_by_cached_key(|stored| stored.get_key());
+    sorted
 }

@@ -63,8 +63,7 @@ impl Ledger {
     /// Returns true if the bank is suspended, wholly or for debits only.
     #[inline]
     pub(crate) fn are_debits_suspended(&self, bank: BankId) -> bool {
-        (self.directory().get_bank(bank)).is_some_and(|bank| bank.is_suspended)
-            || self.version_4.debit_suspensions.contains(&bank)
+        self.directory().is_suspended(bank) || self.version_4.debit_suspensions.contains(&bank)
     }
 
     /// Returns true while the id window can hold a transfer from earlier rules, or one that `bank` has

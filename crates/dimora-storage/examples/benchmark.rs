@@ -3,6 +3,7 @@
 //! Payers and payees follow Zipf 1.2 over 2,400 banks, and references have 32 bytes. Requests are
 //! not signed, because storage does not check their signatures.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -42,6 +43,9 @@ struct Arguments {
     /// Gives each transfer the two guards of a text id.
     #[arg(long)]
     guards: bool,
+    /// Reserves each transfer, and has its payee accept it this many blocks later.
+    #[arg(long)]
+    resolution_delay: Option<usize>,
     /// Executes blocks without logging them, to fit many ids on a small disk.
     #[arg(long)]
     skip_log: bool,
@@ -92,6 +96,8 @@ struct Workload<'a> {
     cumulative_weights: Vec<f64>,
     preload: IdPreload,
     last_block: Option<Arc<Block>>,
+    /// The reservations of each block that are not resolved yet.
+    reservations: VecDeque<Vec<(BankId, TransferKey)>>,
 }
 
 impl Workload<'_> {
@@ -109,7 +115,7 @@ impl Workload<'_> {
         if rand::random_bool(self.arguments.old_id_ratio) {
             let old_transfers = self.select_old_transfers(payer);
             if !old_transfers.is_empty() {
-                return self.wrap_transfers(payer, old_transfers);
+                return self.wrap_operation(payer, &Operation::Transfers(old_transfers));
             }
         }
         let id_time_ms = time.0 - rand::random_range(0..=self.arguments.reordering_ms);
@@ -125,6 +131,7 @@ impl Workload<'_> {
             let transfer = Transfer::new(id, payee, amount, Currency::EUR, time);
             transfers.extend((payee != payer).then_some(Transfer {
                 reference: reference.clone(),
+                is_two_phase: self.arguments.resolution_delay.is_some(),
                 repeat_checks: RepeatChecks {
                     is_undated: self.arguments.undated,
                     guards: [GuardMode::AnyOutcome, GuardMode::OnSuccess].map(|mode| {
@@ -135,7 +142,7 @@ impl Workload<'_> {
                 ..transfer
             }));
         }
-        self.wrap_transfers(payer, transfers)
+        self.wrap_operation(payer, &Operation::Transfers(transfers))
     }
 
     /// Returns preloaded transfers of `payer` that are retained for another hour.
@@ -159,11 +166,7 @@ impl Workload<'_> {
         self.last_block.insert(Arc::new(block)).clone()
     }
 
-    fn wrap_transfers(
-        &self,
-        payer: BankId,
-        transfers: Vec<Transfer>,
-    ) -> Result<Arc<SignedRequest>> {
+    fn wrap_operation(&self, payer: BankId, operation: &Operation) -> Result<Arc<SignedRequest>> {
         let key = self
             .cluster
             .file
@@ -171,20 +174,38 @@ impl Workload<'_> {
             .get_bank(payer)
             .context("unknown bank")?
             .public_key;
-        let request = UnsignedRequest::with_nonce(
-            Submitter::Bank(payer),
-            key,
-            rand::random(),
-            &Operation::Transfers(transfers),
-        )?;
+        let request =
+            UnsignedRequest::with_nonce(Submitter::Bank(payer), key, rand::random(), operation)?;
         Ok(Arc::new(request.with_signature(Signature([0; 64]))))
     }
 
     fn build_block(&mut self) -> Result<Arc<Block>> {
         let time = self.get_time();
         let requests = (0..self.arguments.requests_per_block).map(|_| self.build_request(time));
-        let requests = requests.collect::<Result<_>>()?;
+        let mut requests = requests.collect::<Result<Vec<_>>>()?;
+        if let Some(delay) = self.arguments.resolution_delay {
+            self.remember_reservations(&requests);
+            if self.reservations.len() > delay {
+                for (payee, key) in self.reservations.pop_front().unwrap_or_default() {
+                    let resolution = Resolution {
+                        key,
+                        decision: Decision::Accept,
+                        created_at: time,
+                    };
+                    requests
+                        .push(self.wrap_operation(payee, &Operation::Resolve(vec![resolution]))?);
+                }
+            }
+        }
         Ok(self.append_block(requests))
+    }
+
+    fn remember_reservations(&mut self, requests: &[Arc<SignedRequest>]) {
+        let reservations = requests.iter().flat_map(|request| {
+            let payer = request.submitter().as_bank().expect("a bank has sent it");
+            (request.transfers()).map(move |it| (it.payee, TransferKey { payer, id: it.id }))
+        });
+        self.reservations.push_back(reservations.collect());
     }
 }
 
@@ -209,6 +230,7 @@ fn main() -> Result<()> {
         cumulative_weights,
         preload,
         last_block: None,
+        reservations: VecDeque::new(),
     };
     let options = StoreOptions {
         uses_threads: !arguments.single_thread,

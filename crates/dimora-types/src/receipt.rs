@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::block::{BlockCertificate, BlockCertificateError, BlockHeader};
 use crate::committee::Committee;
 use crate::encoding::encode;
-use crate::hash::{Digest, Hasher};
+use crate::hash::{Digest, Hasher, hash_short_input};
 use crate::ids::{Height, NodeId, Timestamp};
 use crate::merkle::{MerklePath, find_invalid_path};
 use crate::outcome::Outcome;
@@ -19,8 +19,15 @@ use crate::outcome::Outcome;
 /// the bank whether its entry node passed the request on.
 pub fn hash_outcome(request_digest: &Digest, lane: NodeId, outcome: &Outcome) -> Digest {
     // SHA-256 is much faster on one long input than on each field.
-    let bytes = encode(&(request_digest, lane, outcome));
-    Hasher::new("dimora/outcome/1").add_bytes(&bytes).finish()
+    const DOMAIN: &str = "dimora/outcome/1";
+    let content = (request_digest, lane, outcome);
+    let mut buffer = [0; 128];
+    let mut unused = &mut buffer[..];
+    if content.serialize(&mut unused).is_err() {
+        return Hasher::new(DOMAIN).add_bytes(&encode(&content)).finish();
+    }
+    let unused_length = unused.len();
+    hash_short_input(DOMAIN, &[&buffer[..buffer.len() - unused_length]])
 }
 
 /// One leaf of a block's outcome tree, and its path.

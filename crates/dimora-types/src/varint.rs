@@ -53,7 +53,7 @@ fn encode_short_varint(value: u64) -> (u64, usize) {
 
 /// Like [`read_varint`] for a slice, but without a branch on the length.
 #[inline(always)]
-pub(crate) fn take_varint(reader: &mut &[u8]) -> Option<u64> {
+pub fn take_varint(reader: &mut &[u8]) -> Option<u64> {
     let word = reader.first_chunk().map(|bytes| u64::from_le_bytes(*bytes));
     let Some(word) = word.filter(|word| !word & CONTINUATION_BITS != 0) else {
         return take_long_varint(reader).map(|(value, rest)| {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    BankId, Digest, Hasher, RuleVersion, Timestamp, Transfer, TransferKey, TransferPosition,
-    encode, read_if_flagged, write_if_present,
+    BankId, Digest, Hasher, RuleVersion, Timestamp, Transfer, TransferId, TransferKey,
+    TransferPosition, read_if_flagged, write_if_present,
 };
 
 use crate::timeline::SegmentId;
@@ -33,19 +33,30 @@ pub(crate) struct PendingTransfer {
 pub(crate) struct StoredPending(Arc<[u8]>);
 
 impl StoredPending {
-    pub fn new(payer: BankId, pending: &PendingTransfer) -> Self {
-        Self(encode(&(payer, pending, pending.segment)).into())
+    /// `buffer` only saves an allocation.
+    pub fn new(payer: BankId, pending: &PendingTransfer, buffer: &mut Vec<u8>) -> Self {
+        buffer.clear();
+        ((payer, pending, pending.segment).serialize(buffer))
+            .expect("writing to a Vec cannot fail");
+        Self(buffer[..].into())
     }
 
     /// The transfer's encoding starts with its id.
+    #[inline]
     pub fn get_key(&self) -> TransferKey {
-        TransferKey::deserialize(&mut &self.0[..]).expect(ENCODED)
+        let (payer, rest) = self.0.split_first_chunk().expect(ENCODED);
+        TransferKey {
+            payer: BankId(u32::from_le_bytes(*payer)),
+            id: TransferId(*rest.first_chunk().expect(ENCODED)),
+        }
     }
 
     pub fn decode(&self) -> PendingTransfer {
-        let (_, pending, segment) =
-            <(BankId, PendingTransfer, SegmentId)>::deserialize(&mut &self.0[..]).expect(ENCODED);
-        PendingTransfer { segment, ..pending }
+        let reader = &mut &self.0[size_of::<BankId>()..];
+        let transfer = Transfer::take_trusted(reader).expect(ENCODED);
+        let mut pending = PendingTransfer::read_rest(transfer, reader).expect(ENCODED);
+        pending.segment = SegmentId::deserialize(reader).expect(ENCODED);
+        pending
     }
 
     /// Returns what a snapshot of `version` holds.
@@ -77,8 +88,15 @@ impl BorshSerialize for PendingTransfer {
 
 impl BorshDeserialize for PendingTransfer {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (transfer, reserved_at, expires_at): (Transfer, _, _) =
-            BorshDeserialize::deserialize_reader(reader)?;
+        Self::read_rest(Transfer::deserialize_reader(reader)?, reader)
+    }
+}
+
+impl PendingTransfer {
+    /// Reads the fields that follow `transfer`.
+    #[inline(always)]
+    fn read_rest(transfer: Transfer, reader: &mut impl io::Read) -> io::Result<Self> {
+        let (reserved_at, expires_at) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             position: read_if_flagged(transfer.details.is_some().into(), reader)?,
             transfer,

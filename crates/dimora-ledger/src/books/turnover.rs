@@ -68,7 +68,7 @@ impl Turnover {
         balance.try_into().ok().map(Balance)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_entry(&mut self, kind: EntryKind, direction: Direction, amount: Amount) {
         match (kind, direction) {
             (EntryKind::Transfer, Direction::Debit) => self.debits.add_transfer(amount),

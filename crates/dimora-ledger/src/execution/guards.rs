@@ -22,6 +22,7 @@ const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
 
 impl<S: LedgerStore> Execution<'_, S> {
     /// Returns the conflict of the first guard of `transfer` whose key holds another value.
+    #[inline]
     pub(super) fn check_guards(
         &mut self,
         payer: BankId,

@@ -78,7 +78,7 @@ fn find_key_index(keys: &[TransferKey], start: u32, key: &TransferKey) -> Option
 }
 
 impl<S: LedgerStore> Execution<'_, S> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_record(
         &mut self,
         key: &TransferKey,

@@ -12,7 +12,7 @@ use crate::store::{LedgerStore, TransferSource};
 
 impl<S: LedgerStore> Execution<'_, S> {
     /// Returns the record under `key` if it counts for `transfer`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_record(
         &mut self,
         key: &TransferKey,
@@ -28,7 +28,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     /// Records the outcome that `transfer` reaches in this block.
-    #[inline]
+    #[inline(always)]
     pub(super) fn record_outcome(
         &mut self,
         key: TransferKey,
@@ -44,7 +44,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     /// Returns the record of the transfer at `source`, which has `status` in this block.
-    #[inline]
+    #[inline(always)]
     pub(super) fn build_record(
         &self,
         source: TransferSource,
@@ -88,6 +88,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         Ok(())
     }
 
+    #[inline(always)]
     pub(super) fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
         let time = self.ledger.time();
         let location = self.ledger.id_log.append_record(&key, &record, time);

@@ -156,8 +156,9 @@ fn a_replayed_acceptance_does_not_resolve_a_later_transfer_with_the_same_key() {
 }
 
 #[test]
-fn a_payer_has_a_limit_on_pending_transfers() {
+fn a_payer_has_a_fixed_limit_on_pending_transfers_until_rule_version_4() {
     let mut fixture = Fixture::new();
+    fixture.cluster.rule_version = RuleVersion::V3;
     fixture
         .execute_action(AdminAction::Fund {
             bank: BankId(1),
@@ -180,4 +181,11 @@ fn a_payer_has_a_limit_on_pending_transfers() {
         Amount(MAX_PENDING_COUNT as u64)
     );
     assert_eq!(fixture.send_transfer(3, &transfers[0]).status, Pending);
+
+    fixture.cluster.rule_version = RuleVersion::V4;
+    let further = Transfer {
+        id: u128::MAX.into(),
+        ..transfers[0].clone()
+    };
+    assert_eq!(fixture.send_transfer(1, &further).status, Pending);
 }

@@ -293,6 +293,9 @@ fn search_pages(
     page_numbers.sort_unstable();
     page_numbers.dedup();
     for number in page_numbers.into_iter().rev() {
+        if let Some(record) = pages.find_in_memory(number, key) {
+            return Ok(Some(record));
+        }
         let records = pages.read_page(number)?;
         if let Some((_, record)) = records.iter().rfind(|it| it.0 == *key) {
             return Ok(Some(*record));

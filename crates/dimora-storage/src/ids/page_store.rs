@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use dimora_ledger::{
     Generation, ID_PAGE_BYTES, IdLog, Ledger, NO_BANK, PageRecords, RecordLocation, decode_id_page,
+    find_id_record,
 };
-use dimora_types::{IdLogKind, TransferKey};
+use dimora_types::{IdLogKind, TransferKey, TransferRecord};
 
 use super::page_file::{PageFile, PageFileId};
 use crate::directory::DataDirectory;
@@ -35,6 +36,8 @@ pub(super) struct PageStore {
     /// The page that was read last. The transfers of a resent request share their pages.
     cached_page_number: Option<u64>,
     cached_records: PageRecords,
+    /// The page of the last [`Self::find_in_memory`].
+    searched_page_number: Option<u64>,
 }
 
 /// Brings the files up to a checkpoint's ledger.
@@ -99,6 +102,7 @@ impl PageStore {
             },
             open_page_number: id_log.open_page_number(),
             cached_page_number: None,
+            searched_page_number: None,
             cached_records: Vec::new(),
         })
     }
@@ -157,9 +161,21 @@ impl PageStore {
         Ok(&self.cached_records)
     }
 
+    /// Returns the newest record of `key` in a page that is in memory. `None` leaves the search to
+    /// [`Self::read_page`], which is faster for many keys of one page, and reports damage.
+    pub fn find_in_memory(&mut self, number: u64, key: &TransferKey) -> Option<TransferRecord> {
+        if self.searched_page_number.replace(number) == Some(number) {
+            return None;
+        }
+        find_id_record(self.get_memory_page(number)?, key).ok()?
+    }
+
+    fn get_memory_page(&self, number: u64) -> Option<&[u8]> {
+        (self.active.get_page(number)).or_else(|| self.frozen.as_ref()?.get_page(number))
+    }
+
     fn read_uncached_page(&self, number: u64) -> Result<PageRecords> {
-        let page = self.active.get_page(number);
-        if let Some(page) = page.or_else(|| self.frozen.as_ref()?.get_page(number)) {
+        if let Some(page) = self.get_memory_page(number) {
             return decode_id_page(page).map_err(|_| self.report_damage(number));
         }
         let file = PageFile::find_file(&self.files, number);

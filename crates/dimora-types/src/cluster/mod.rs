@@ -320,6 +320,7 @@ impl ClusterFile {
         self.accepted_count
     }
 
+    #[inline]
     pub fn id_window(&self) -> Duration {
         Duration::from_secs(self.spec.id_window_s)
     }

@@ -1,0 +1,139 @@
+//! The pending transfers by payer and expiry.
+//!
+//! Invariant: no transfer of a payer expires before that payer's element of `bounds`. A removal leaves
+//! the bound too early, and it is raised only when ledger time reaches it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dimora_types::{BankId, Timestamp, TransferKey};
+use smallvec::SmallVec;
+
+use super::stored_pending::PendingTransfer;
+use crate::timeline::SegmentId;
+
+/// Pending transfers whose expiries get the same correction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct ExpiryGroup {
+    segment: SegmentId,
+    has_signed_expiry: bool,
+}
+
+/// An expiry, and the high and the low half of an id. They sort like the id's bytes, and compare faster.
+type Expiry = (Timestamp, u64, u64);
+
+#[derive(Clone, Debug, Default)]
+struct PayerExpiries {
+    /// The uncorrected expiries. A group that has become empty stays until the bound is raised.
+    groups: SmallVec<[(ExpiryGroup, BTreeSet<Expiry>); 1]>,
+    /// The payer's element of [`Expiries::bounds`].
+    bound: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Expiries {
+    /// By bank id, up to the last bank that has reserved.
+    payers: Vec<PayerExpiries>,
+    /// A copy of the timeline's corrections, in milliseconds.
+    corrections: BTreeMap<SegmentId, i64>,
+    bounds: BTreeSet<(Timestamp, BankId)>,
+}
+
+fn describe_expiry(pending: &PendingTransfer) -> (ExpiryGroup, Expiry) {
+    let group = ExpiryGroup {
+        segment: pending.segment,
+        has_signed_expiry: pending.transfer.expires_at.is_some(),
+    };
+    let id = u128::from_be_bytes(pending.transfer.id.0);
+    (group, (pending.expires_at, (id >> 64) as u64, id as u64))
+}
+
+impl Expiries {
+    pub fn count_for_payer(&self, payer: BankId) -> usize {
+        let groups = (self.payers.get(payer.0 as usize)).map_or(&[][..], |it| &it.groups);
+        groups.iter().map(|(_, expiries)| expiries.len()).sum()
+    }
+
+    /// `payer` must be registered.
+    pub fn insert(&mut self, payer: BankId, pending: &PendingTransfer) {
+        if self.payers.len() <= payer.0 as usize {
+            (self.payers).resize_with(payer.0 as usize + 1, PayerExpiries::default);
+        }
+        let (group, expiry) = describe_expiry(pending);
+        let time = self.compute_expiry(pending);
+        let PayerExpiries { groups, bound } = &mut self.payers[payer.0 as usize];
+        match groups.iter_mut().find(|it| it.0 == group) {
+            Some((_, expiries)) => _ = expiries.insert(expiry),
+            None => groups.push((group, BTreeSet::from([expiry]))),
+        }
+        if bound.is_none_or(|bound| time < bound) {
+            self.set_bound(payer, Some(time));
+        }
+    }
+
+    pub fn remove(&mut self, payer: BankId, pending: &PendingTransfer) {
+        let (group, expiry) = describe_expiry(pending);
+        let mut groups = self.payers[payer.0 as usize].groups.iter_mut();
+        let (_, expiries) = (groups.find(|it| it.0 == group)).expect("the transfer was inserted");
+        expiries.remove(&expiry);
+    }
+
+    /// Returns the oldest transfer of each payer that has expired at `time`, oldest first.
+    pub fn list_next_expired(&mut self, time: Timestamp) -> Vec<TransferKey> {
+        let reached = self.bounds.iter().take_while(|(bound, _)| *bound <= time);
+        let payers: Vec<_> = reached.map(|(_, payer)| *payer).collect();
+        let firsts = payers.into_iter().filter_map(|it| self.update_bound(it));
+        let mut expired: Vec<_> = firsts.filter(|(expiry, _)| *expiry <= time).collect();
+        expired.sort_unstable();
+        expired.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// Returns the current ledger time at which `pending` expires.
+    pub fn compute_expiry(&self, pending: &PendingTransfer) -> Timestamp {
+        self.correct_expiry(describe_expiry(pending).0, pending.expires_at)
+    }
+
+    /// Takes time in proportion to the number of groups, since it changes no transfer.
+    pub fn set_corrections(&mut self, corrections: BTreeMap<SegmentId, i64>) {
+        if corrections != self.corrections {
+            self.corrections = corrections;
+            for payer in (0..self.payers.len() as u32).map(BankId) {
+                self.update_bound(payer);
+            }
+        }
+    }
+
+    pub fn get_correction_ms(&self, segment: SegmentId) -> i64 {
+        self.corrections.get(&segment).copied().unwrap_or(0)
+    }
+
+    /// No correction postpones the expiry that the payer has signed.
+    fn correct_expiry(&self, group: ExpiryGroup, expires_at: Timestamp) -> Timestamp {
+        let limit_ms = if group.has_signed_expiry { 0 } else { i64::MAX };
+        let correction_ms = self.get_correction_ms(group.segment).min(limit_ms);
+        Timestamp(expires_at.0.saturating_add_signed(correction_ms))
+    }
+
+    /// Makes the bound of `payer` exact. Returns the expiry and the key of its first transfer.
+    fn update_bound(&mut self, payer: BankId) -> Option<(Timestamp, TransferKey)> {
+        (self.payers[payer.0 as usize].groups).retain(|(_, expiries)| !expiries.is_empty());
+        let groups = self.payers[payer.0 as usize].groups.iter();
+        let firsts = groups.filter_map(|(group, expiries)| {
+            let &(time, high, low) = expiries.first()?;
+            let id = (u128::from(high) << 64 | u128::from(low)).into();
+            Some((self.correct_expiry(*group, time), TransferKey { payer, id }))
+        });
+        let first = firsts.min();
+        self.set_bound(payer, first.map(|(time, _)| time));
+        first
+    }
+
+    fn set_bound(&mut self, payer: BankId, bound: Option<Timestamp>) {
+        let previous = std::mem::replace(&mut self.payers[payer.0 as usize].bound, bound);
+        if previous != bound {
+            if let Some(time) = previous {
+                self.bounds.remove(&(time, payer));
+            }
+            self.bounds.extend(bound.map(|time| (time, payer)));
+        }
+    }
+}
