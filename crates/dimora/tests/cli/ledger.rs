@@ -337,16 +337,22 @@ fn a_pruned_ledger_gives_its_positions_and_its_later_transfers() {
             read_ledger(&fixture, source, "positions")["positions"][1]["balance"],
             "1000065.00"
         );
-        // `advance_time` has paid bank-1.
-        for (filter, expected_payees) in [
-            ("--bank bank-2", json!([["bank-2"]])),
-            ("", json!([["bank-1"], ["bank-2"]])),
-        ] {
-            let search = format!("transfers {filter} --from {time}");
-            let found = read_ledger(&fixture, source, &search);
-            assert_eq!(select_fields(&found["transfers"], "payee"), expected_payees);
-        }
+        let found = read_ledger(
+            &fixture,
+            source,
+            &format!("transfers --bank bank-2 --from {time}"),
+        );
+        assert_eq!(
+            select_fields(&found["transfers"], "payer"),
+            json!([["bank-3"]])
+        );
         (fixture.run(&format!("ledger transfers {CLUSTER} {source}")))
             .expect_error(3, "are pruned");
     }
+    // `advance_time` has paid bank-1. The directory cannot verify the payer's chunk, and warns instead.
+    let found = read_ledger(&fixture, ONLINE, &format!("transfers --from {time}"));
+    assert_eq!(
+        select_fields(&found["transfers"], "payee"),
+        json!([["bank-1"], ["bank-2"]])
+    );
 }
