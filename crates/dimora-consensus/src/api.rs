@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use dimora_types::{
     BatchFilter, Block, BlockCertificate, BlockHeader, Committee, Cut, FetchId, Finding,
-    GroupCommit, Height, InstanceId, InstanceView, NodeId, PeerMessage, Problem, ReplicaStatus,
-    Role, Rule, SignedBatch, SignedRequest, Timestamp, Tip, UnsupportedRuleVersion, View,
+    GroupCommit, Height, InstanceId, InstanceView, LagReport, NodeId, PeerMessage, Problem,
+    ReplicaStatus, Role, Rule, SignedBatch, SignedRequest, Timestamp, Tip, UnsupportedRuleVersion,
+    View,
 };
 
 /// The driver's clocks.
@@ -66,6 +67,8 @@ pub enum Input {
     KeysChanged(Arc<Committee>),
     /// The disk holds no block below this height.
     FirstBlockHeight(Height),
+    /// While set, a node that needs ranges of blocks fetches none, because the driver fetches a snapshot.
+    PauseCatchUp(bool),
     /// The stored block at this height differs from the tip in an [`Effect::CompareBlock`].
     BlockMismatch(Height),
     /// The operators have authorized this process to vote from genesis. The driver must have checked
@@ -116,6 +119,8 @@ pub enum Effect {
     /// Read the block at the height of this committed tip, and pass [`Input::BlockMismatch`] if it is
     /// another one. The core repeats this while it matters, so a failed read needs no answer.
     CompareBlock(Tip),
+    /// Repeated every second while the node needs ranges of blocks. The driver may fetch a snapshot instead.
+    ReportLag(LagReport),
     Event(Event),
     /// A local invariant is broken. The core emits nothing more, and the node must stop.
     Halt(HaltReason),

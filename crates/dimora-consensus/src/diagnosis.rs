@@ -46,6 +46,11 @@ impl Diagnosis {
         reported.map(|condition| condition.problem).collect()
     }
 
+    pub fn is_block_unavailable(&self) -> bool {
+        let is_match = |problem| matches!(problem, Problem::BlockUnavailable { .. });
+        self.list_problems().into_iter().any(is_match)
+    }
+
     /// Call it at each tick.
     pub fn update_problems(
         &mut self,

@@ -24,6 +24,8 @@ pub enum Timer {
     Probe,
     /// Sends the master's primary the certificates that it lacks.
     Forwarding,
+    /// Allows the next report that this node is behind.
+    LagReport,
     /// Allows the next comparison of the log with a commit certificate.
     LogCheck,
 }
@@ -39,7 +41,7 @@ impl Timer {
             Self::StatementRepeat => Duration::from_millis(200),
             Self::Probe => Duration::from_millis(200),
             Self::Forwarding => Duration::from_millis(50),
-            Self::LogCheck => Duration::from_secs(1),
+            Self::LagReport | Self::LogCheck => Duration::from_secs(1),
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct NodeConfig {
     pub machine_scale: NonZeroUsize,
     /// The limit on the blocks that are read from disk for all lagging peers together.
     pub catch_up_bytes_per_s: u64,
+    /// A node that lacks more of the log fetches a snapshot, if that is smaller.
+    pub snapshot_lag_bytes: u64,
     /// The threads that serve the banks' connections, each with one shard of the banks.
     pub client_thread_count: NonZeroUsize,
     /// The threads that send, receive and decode the large batches.
@@ -88,6 +90,7 @@ impl NodeConfig {
             bank_limits: BankLimits::default(),
             machine_scale: derive_machine_scale(core_count),
             catch_up_bytes_per_s: 100 << 20,
+            snapshot_lag_bytes: 4 << 30,
             client_thread_count: derive_client_thread_count(core_count, node_count),
             link_thread_count: derive_link_thread_count(core_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),

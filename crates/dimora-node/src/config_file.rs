@@ -65,6 +65,7 @@ pub struct NodeFile {
     pub client_thread_count: Option<NonZeroUsize>,
     pub verifier_thread_count: Option<NonZeroUsize>,
     pub catch_up_mib_per_s: Option<NonZeroU32>,
+    pub snapshot_lag_mib: Option<u32>,
     /// By node index: an address to dial before those of the cluster file and the ledger.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<u8, String>,
@@ -154,6 +155,9 @@ impl NodeFile {
         }
         if let Some(thread_count) = self.verifier_thread_count {
             config.verifier_thread_count = thread_count;
+        }
+        if let Some(mib) = self.snapshot_lag_mib {
+            config.snapshot_lag_bytes = u64::from(mib) << 20;
         }
         if let Some(mib_per_s) = self.catch_up_mib_per_s {
             config.catch_up_bytes_per_s = u64::from(mib_per_s.get()) << 20;

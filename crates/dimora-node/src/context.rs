@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use dimora_consensus::Input;
 use dimora_storage::BlockPreparer;
@@ -52,6 +52,8 @@ pub struct Context {
     pub preparer: BlockPreparer,
     pub repair_inbox: RepairInbox,
     pub catch_up_budget: CatchUpBudget,
+    /// Set if the node stops because it has fetched a snapshot.
+    pub needs_restart: AtomicBool,
     pub founding: FoundingGate,
     /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.
     pub core_events: mpsc::UnboundedSender<CoreEvent>,

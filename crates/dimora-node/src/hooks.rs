@@ -7,12 +7,15 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use dimora_consensus::{Core, CutPolicy, Replica};
 use dimora_storage::Disk;
 use dimora_transport::{Connector, TcpConnector};
-use dimora_types::{NodeMessage, Timestamp, convert_to_ms};
+use dimora_types::{NodeMessage, StateResponse, Timestamp, convert_to_ms};
 
 pub type WallClock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 
 /// Receives each message that is about to be sent to a client, and returns what to send instead.
 pub type ResponseFilter = Arc<dyn Fn(NodeMessage) -> Option<NodeMessage> + Send + Sync>;
+
+/// Receives each response with state for a peer, and returns what to send instead.
+pub type StateFilter = Arc<dyn Fn(StateResponse) -> StateResponse + Send + Sync>;
 
 pub type DiskWrapper = Box<dyn FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk> + Send>;
 
@@ -27,6 +30,7 @@ pub struct Hooks {
     /// Opens the connections to other nodes.
     pub connector: Arc<dyn Connector>,
     pub response_filter: ResponseFilter,
+    pub state_filter: StateFilter,
 }
 
 impl Default for Hooks {
@@ -39,6 +43,7 @@ impl Default for Hooks {
             wall_clock: Arc::new(read_system_clock),
             connector: Arc::new(TcpConnector),
             response_filter: Arc::new(Some),
+            state_filter: Arc::new(|response| response),
         }
     }
 }

@@ -41,7 +41,7 @@ mod updates;
 pub use config::{BankLimits, LogFormat, NodeConfig};
 pub use config_file::{ConfigError, NodeFile, StorageTable};
 pub use error::NodeError;
-pub use hooks::{DiskWrapper, Hooks, ResponseFilter, WallClock};
+pub use hooks::{DiskWrapper, Hooks, ResponseFilter, StateFilter, WallClock};
 pub use monitor::logging::{LogGuard, start_logging};
 pub use node::Node;
 pub use process::{get_open_file_limit, raise_open_file_limit, run, run_with_hooks};

@@ -4,6 +4,7 @@ use std::future::pending;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use dimora_consensus::{Input, Replica, ReplicaOptions, list_journal_writers};
@@ -22,7 +23,7 @@ use crate::hooks::Hooks;
 use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
-use crate::maintenance::spawn_maintenance;
+use crate::maintenance::{spawn_maintenance, spawn_snapshot_fetcher, spawn_state_server};
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, LinkThreads, OutboundLinks};
 use crate::pipeline::{
@@ -155,6 +156,7 @@ impl Node {
             entry_watch: Default::default(),
             repair_inbox: Default::default(),
             catch_up_budget: CatchUpBudget::new(config.catch_up_bytes_per_s),
+            needs_restart: Default::default(),
             founding: FoundingGate::new(core.is_awaiting_founding()),
             core_events,
         });
@@ -207,6 +209,20 @@ impl Node {
         spawn_maintenance(
             &mut threads,
             &context,
+            &config,
+            store.reader.clone(),
+            outbound.clone(),
+        )?;
+        spawn_state_server(
+            &mut threads,
+            context.clone(),
+            store.reader.clone(),
+            outbound.clone(),
+            hooks.state_filter,
+        )?;
+        spawn_snapshot_fetcher(
+            &mut threads,
+            context.clone(),
             &config,
             store.reader.clone(),
             outbound.clone(),
@@ -279,6 +295,12 @@ impl Node {
     /// Completes when the node stops by itself. [`Node::stop`] then returns the cause.
     pub async fn wait_for_stop(&self) {
         self.threads.stop_signal().cancelled().await;
+    }
+
+    /// Returns true if the node has stopped by itself because it has fetched a snapshot. Call [`Node::stop`],
+    /// and then [`Node::start`], which installs it.
+    pub fn needs_restart(&self) -> bool {
+        self.context.needs_restart.load(Ordering::Relaxed)
     }
 
     /// Closes every connection, writes a checkpoint and releases the data directory. It blocks.

@@ -21,11 +21,14 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// not be called from an asynchronous task. The process must exit once it returns, since a signal during
 /// the start leaves the recovery of the data directory running.
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
-    run_with_hooks(config, Hooks::default())
+    run_with_hooks(config, Hooks::default)
 }
 
-/// [`run`] for a test or a measurement.
-pub fn run_with_hooks(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
+/// [`run`] for a test or a measurement. It calls `build_hooks` again when the node restarts to install a snapshot.
+pub fn run_with_hooks(
+    config: NodeConfig,
+    build_hooks: impl Fn() -> Hooks,
+) -> Result<(), NodeError> {
     let _log_guard = start_logging(config.log_format);
     abort_on_panic();
     raise_open_file_limit();
@@ -43,20 +46,27 @@ pub fn run_with_hooks(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError>
                 _ = interrupt.recv() => tracing::info!("received SIGINT"),
             }
         });
-        let start = spawn_blocking(|| Node::start(config, hooks));
-        let node = tokio::select! {
-            biased;
-            result = start => result.expect("a panic aborts the process")?,
-            // A recovery can take minutes, and tolerates a crash at any step.
-            () = &mut stop_request => {
-                tracing::info!("the start is interrupted, and the next one repeats it");
-                return Ok(());
+        let node = loop {
+            let (config, hooks) = (config.clone(), build_hooks());
+            let start = spawn_blocking(|| Node::start(config, hooks));
+            let node = tokio::select! {
+                biased;
+                result = start => result.expect("a panic aborts the process")?,
+                // A recovery can take minutes, and tolerates a crash at any step.
+                () = &mut stop_request => {
+                    tracing::info!("the start is interrupted, and the next one repeats it");
+                    return Ok(());
+                }
+            };
+            tokio::select! {
+                () = node.wait_for_stop() => {}
+                () = &mut stop_request => break node,
             }
+            if !node.needs_restart() {
+                return node.stop();
+            }
+            node.stop()?;
         };
-        tokio::select! {
-            () = node.wait_for_stop() => return node.stop(),
-            () = stop_request => {}
-        }
         // Without a handover, banks would wait until the watchdog notices the closed connections.
         if !node.hand_over(HANDOVER_TIMEOUT).await {
             tracing::warn!("no successor has taken over as master primary");

@@ -18,6 +18,8 @@ pub struct SimulationConfig {
     pub id_window: Duration,
     pub consensus: Config,
     pub store: StoreOptions,
+    /// If set, a node that is behind fetches a snapshot by this threshold. Otherwise it only fetches blocks.
+    pub snapshot_lag_bytes: Option<u64>,
     /// A group commit takes from half to one and a half times this long.
     pub disk_latency: Duration,
     /// How many times a checkpoint of the journal waits for a slow disk. A real one takes three syncs.
@@ -85,6 +87,7 @@ impl SimulationConfig {
                 uses_threads: false,
                 ..StoreOptions::default()
             },
+            snapshot_lag_bytes: None,
             disk_latency: Duration::from_millis(1),
             checkpoint_sync_count: 1,
             disk_time_per_byte: Duration::ZERO,

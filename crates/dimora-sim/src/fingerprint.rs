@@ -58,6 +58,7 @@ impl Fingerprint {
             Effect::VerifyBatch(batch) => self.add_encoding(&batch.tip()),
             Effect::Execute(block) => self.add_encoding(&block.proposal.tip()),
             Effect::Certified(certificate) => self.add_encoding(certificate),
+            Effect::ReportLag(report) => self.add_number(report.target_height),
             Effect::ServeBlocks { .. }
             | Effect::CompareBlock(_)
             | Effect::Event(_)

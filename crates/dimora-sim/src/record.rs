@@ -32,6 +32,8 @@ pub struct Record {
     /// The numbers of backups and snapshots that were installed, and that were refused.
     pub restore_count: u64,
     pub refused_backup_count: u64,
+    /// The snapshots that nodes have fetched from their peers.
+    pub fetched_snapshot_count: u64,
     /// True once a node has been given a snapshot, which lacks the earlier blocks.
     pub has_snapshot: bool,
     /// Each halt that the checks allow.

@@ -23,6 +23,8 @@ pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
 pub(crate) const STAGED_PREFIX: &str = "staged-";
 /// Starts the names of the state files of a second execution of the log.
 pub(crate) const REBUILD_PREFIX: &str = "rebuild-";
+/// Starts the names of the files of a snapshot from the peers, until a start installs it.
+pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
 
 pub(crate) const JOURNAL_NAME: &str = "journal";
 /// The file that the next replacement of the journal overwrites.
@@ -60,6 +62,8 @@ pub(crate) const EVIDENCE_NAMES: NamePattern = NamePattern::new("evidence", "dat
 pub(crate) const HISTORY_RUN_NAMES: NamePattern = NamePattern::new("history", "run");
 /// The unsorted entries of one shard, while an id index is built. The number is that of the shard.
 pub(crate) const SPILL_NAMES: NamePattern = NamePattern::new("index", "spill");
+/// A generation of a snapshot, until its digest has proved it. The number is that of the peer.
+pub(crate) const DOWNLOAD_NAMES: NamePattern = NamePattern::new("download", "pages");
 /// An empty file whose number is the time of the last backup in milliseconds. It has no content,
 /// so that the node can read it whichever user has made the backup.
 pub(crate) const BACKUP_TIME_NAMES: NamePattern = NamePattern::new("backup", "time");
@@ -150,7 +154,7 @@ const FIXED_NAMES: [(&str, FileKind); 17] = [
     (RESTORED_NAME, FileKind::Scratch),
 ];
 
-const NUMBERED_NAMES: [(NamePattern, FileKind); 11] = [
+const NUMBERED_NAMES: [(NamePattern, FileKind); 12] = [
     (SEGMENT_NAMES, FileKind::Segment),
     (TABLE_NAMES, FileKind::Table),
     (get_page_file_names(Window), FileKind::Pages(Window)),
@@ -162,6 +166,7 @@ const NUMBERED_NAMES: [(NamePattern, FileKind); 11] = [
     (HEADER_NAMES, FileKind::Headers),
     (OUTCOME_NAMES, FileKind::Outcomes),
     (SPILL_NAMES, FileKind::Scratch),
+    (DOWNLOAD_NAMES, FileKind::Scratch),
 ];
 
 impl FileKind {

@@ -27,9 +27,12 @@ pub(crate) struct RecoveredFiles {
     pub has_damage_marker: bool,
 }
 
+/// With `has_new_snapshot`, a checkpoint beyond the log is no damage. The core still learns that the log may
+/// lack batches that it has acked.
 pub(crate) fn recover(
     log: &LogReader,
     executor: &mut Executor,
+    has_new_snapshot: bool,
 ) -> Result<(RecoveredFiles, RecoveredState)> {
     let directory = &log.directory;
     let newest_height = log.list_segments().pop();
@@ -69,11 +72,13 @@ pub(crate) fn recover(
         && scan.as_ref().is_some_and(|it| it.damage_offset.is_none())
         && (content.as_ref()).is_none_or(|it| it.sequences.log <= sequences.log);
     if !is_log_intact && !is_new {
-        tracing::warn!(
-            "the log is damaged; the node keeps its intact records and fetches the rest"
-        );
         directory.write_value(LOG_DAMAGE_MARKER_NAME, &height)?;
-        executor.shared_state().damage.count_finding();
+        if !has_new_snapshot {
+            tracing::warn!(
+                "the log is damaged; the node keeps its intact records and fetches the rest"
+            );
+            executor.shared_state().damage.count_finding();
+        }
     }
     let orphan_records = (content.as_mut()).map(|it| std::mem::take(&mut it.orphan_records));
     let (journal, journal_records) = resume_journal(log, content, is_new, &mut sequences)?;

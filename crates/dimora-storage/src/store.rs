@@ -14,12 +14,13 @@ use crate::executor::Executor;
 use crate::headers::HeaderStore;
 use crate::identity::{Origin, Purpose, inspect_archive, inspect_directory, write_identity};
 use crate::journal::check_journal_is_readable;
-use crate::layout::REBUILD_PREFIX;
+use crate::layout::{REBUILD_PREFIX, SNAPSHOT_PREFIX};
 use crate::log::{ArchiveList, LogReader};
 use crate::options::StoreOptions;
 use crate::outcomes::OutcomeLog;
 use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
+use crate::snapshot::{finish_installation, install_snapshot};
 use crate::staging::{Staging, open_committed};
 use crate::state::{StateSource, bound_history_loss, read_checked_ledger};
 use crate::verify::VerifyError;
@@ -64,11 +65,15 @@ impl Store {
         let headers = Arc::new(HeaderStore::open(directory.clone())?);
         let outcomes = OutcomeLog::open(directory.clone())?;
         let source = StateSource::open(directory, cluster, &options)?;
+        let snapshot_height = install_snapshot(&log, &source)?;
         let mut executor = Executor::open(log.clone(), source)?;
         executor.headers = Some(headers.clone());
         executor.outcomes = Some(outcomes.clone());
         executor.waits_for_pages = true;
-        let (files, recovered) = recover(&log, &mut executor)?;
+        let (files, recovered) = recover(&log, &mut executor, snapshot_height.is_some())?;
+        if let Some(height) = snapshot_height {
+            finish_installation(&log, height)?;
+        }
         let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
         bound_history_loss(executor.shared_state(), first_height, last_height)?;
         headers.bound_unconfirmed(last_height)?;
@@ -172,6 +177,8 @@ fn claim_directories(
     }
     if origin == Origin::Copy {
         tracing::warn!("the data directory is an unchecked copy, so the node restores it first");
+        // A start trusts a complete snapshot, which only the node itself may have fetched.
+        directory.with_prefix(SNAPSHOT_PREFIX).remove_all_files()?;
         let report =
             restore_in_place(directory, cluster, options).map_err(|error| match error {
                 VerifyError::Storage(error @ StorageError::Io { .. }) if !error.is_damage() => {

@@ -178,6 +178,10 @@ impl Deployment {
             key_file = "node.key"
             data_directory = "data"
         };
+        if scenario.cluster.preloaded_id_count > 0 {
+            // No block holds the preloaded ids, so an empty node needs a snapshot however few they are.
+            config.extend(toml::toml! { snapshot_lag_mib = 0 });
+        }
         if let Some(mib) = scenario.cluster.pruned_log_mib {
             config.extend(toml::toml! {
                 [storage]

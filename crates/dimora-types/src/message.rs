@@ -18,10 +18,10 @@ use crate::evidence::Evidence;
 use crate::hash::{Digest, Tip};
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
 use crate::node_table::KeyChanges;
-use crate::page_range::{PageList, PageRange};
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
+use crate::state_transfer::{StateRequest, StateResponse};
 use crate::statement::SignedStatement;
 use crate::view_change::{NewView, ViewChange};
 
@@ -72,13 +72,9 @@ pub enum PeerMessage {
     EndOfAnswer(FetchId),
     /// For operators only. The core neither sends nor reads it.
     Service(Arc<ServiceStatus>),
-    /// Asks for pages that the sender's storage has lost. The core neither sends nor reads it.
-    FetchPages(PageRange),
-    /// The answer to [`Self::FetchPages`].
-    Pages {
-        range: PageRange,
-        pages: Arc<PageList>,
-    },
+    /// For a snapshot or a repair of pages. The core neither sends nor reads these two.
+    StateRequest(StateRequest),
+    StateResponse(Arc<StateResponse>),
 }
 
 impl PeerMessage {
@@ -86,7 +82,7 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Batch(_) | Self::Block { .. } | Self::EndOfAnswer(_) | Self::Pages { .. }
+            Self::Batch(_) | Self::Block { .. } | Self::EndOfAnswer(_) | Self::StateResponse(_)
         )
     }
 }

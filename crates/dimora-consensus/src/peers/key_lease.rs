@@ -84,6 +84,11 @@ impl KeyLease {
         self.confirmed_views.iter().all(Option::is_some)
     }
 
+    /// Returns true if every key is confirmed, and no retiring one has been revoked since.
+    pub fn confirms_all_changes(&self) -> bool {
+        self.is_complete() && self.are_revocations_confirmed
+    }
+
     /// Returns true if the authentic `statement` may count in a lane or an instance.
     pub fn admits_statement(&self, statement: &SignedStatement, committee: &Committee) -> bool {
         self.confirmed_views[statement.signer().index()].is_some()

@@ -33,6 +33,7 @@ impl Replica {
             }
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.first_block_height = height,
+            Input::PauseCatchUp(is_paused) => self.synchronizer.set_paused(is_paused),
             Input::FoundingAuthorized => self.recovery.authorize_founding(),
         }
     }

@@ -73,7 +73,9 @@ impl Replica {
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
             PeerMessage::ProbeResponse(response) => self.handle_probe_response(from, &response)?,
             // The node's other services handle these.
-            PeerMessage::Service(_) | PeerMessage::FetchPages(_) | PeerMessage::Pages { .. } => {}
+            PeerMessage::Service(_)
+            | PeerMessage::StateRequest(_)
+            | PeerMessage::StateResponse(_) => {}
         }
         Ok(Notices::none())
     }

@@ -1,6 +1,9 @@
 //! The tick, at which each component samples its conditions and checks its timeouts.
 
+use dimora_types::LagReport;
+
 use super::Replica;
+use crate::api::Effect;
 use crate::lanes::Backlog;
 use crate::local_state::borrow_local_state;
 use crate::timers::Timer;
@@ -74,11 +77,25 @@ impl Replica {
 
     fn synchronize_with_peers(&mut self) {
         (self.synchronizer).fetch_blocks(borrow_local_state!(self), &mut self.outbox);
+        self.report_lag();
         self.check_log();
         (self.synchronizer).repair_gaps(borrow_local_state!(self), &mut self.outbox);
         if self.poll_timer(Timer::Forwarding) {
             let certificate = self.forwarder.poll_certificate(borrow_local_state!(self));
             self.serve_messages(self.agreement.master().primary(), certificate);
+        }
+    }
+
+    fn report_lag(&mut self) {
+        if let Some(target_height) = self.synchronizer.block_sync().get_range_target()
+            && self.poll_timer(Timer::LagReport)
+        {
+            let are_keys_confirmed = self.peers.key_lease().confirms_all_changes();
+            self.outbox.push_effect(Effect::ReportLag(LagReport {
+                target_height,
+                is_next_block_unavailable: self.diagnosis.is_block_unavailable(),
+                confirmed_keys: are_keys_confirmed.then(|| self.env.committee.clone()),
+            }));
         }
     }
 

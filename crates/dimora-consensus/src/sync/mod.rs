@@ -52,6 +52,10 @@ impl Synchronizer {
         &self.block_sync
     }
 
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.block_sync.set_paused(is_paused);
+    }
+
     /// Call it at each tick.
     pub fn fetch_blocks(&mut self, local: LocalState, outbox: &mut Outbox) {
         self.block_sync
@@ -68,7 +72,9 @@ impl Synchronizer {
         }
         self.repair
             .fetch_certificates(local, &self.flow_controls, outbox);
-        if !self.block_sync.is_active() || local.delivery().is_next_block_recent() {
+        let is_gap_in_memory =
+            !self.block_sync.is_active() || local.delivery().is_next_block_recent();
+        if is_gap_in_memory && !self.block_sync.is_paused() {
             self.repair
                 .fetch_chains(local, &mut self.flow_controls, outbox);
         }

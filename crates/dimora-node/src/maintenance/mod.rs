@@ -1,21 +1,28 @@
 //! The threads that look after the store: the maintenance, the archiver, the check for deleted files, and
-//! the server of pages.
+//! the exchange of state with the peers.
 //!
 //! Nothing here is needed for ordering, so a failure is logged and retried, and never stops the
-//! node.
+//! node. Only a complete snapshot does, since a start installs it.
 
 mod archiving;
 mod file_checks;
 mod pacing;
 mod page_exchange;
+mod peer_queues;
 mod peer_repairs;
 mod peer_source;
 mod rebuild_backoff;
+mod state_exchange;
 mod tasks;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use dimora_storage::{FileMonitor, Maintenance, Reader, StorageError};
+use dimora_consensus::Input;
+use dimora_storage::{
+    FileMonitor, Maintenance, Reader, SnapshotFetcher, StateServer, StorageError,
+};
 use pacing::STOP_POLL_INTERVAL;
 use peer_repairs::PeerRepairs;
 pub use peer_source::RepairInbox;
@@ -25,6 +32,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::error::NodeError;
+use crate::hooks::StateFilter;
 use crate::lifecycle::Threads;
 use crate::peers::OutboundLinks;
 
@@ -39,7 +47,6 @@ pub fn spawn_maintenance(
     spawn_thread(threads, "check-files", move |stop_signal| {
         file_checks::run_file_checks(&monitor, stop_signal);
     })?;
-    spawn_page_server(threads, context.clone(), reader.clone(), outbound.clone())?;
     let mut maintenance = Maintenance::new(reader.clone(), config.retention)?;
     if let Some(archiver) = maintenance.take_archiver() {
         let context = context.clone();
@@ -61,15 +68,33 @@ pub fn spawn_maintenance(
     })
 }
 
-fn spawn_page_server(
+pub fn spawn_state_server(
     threads: &mut Threads,
     context: Arc<Context>,
     reader: Reader,
     outbound: Arc<OutboundLinks>,
+    filter: StateFilter,
 ) -> Result<(), NodeError> {
-    spawn_thread(threads, "serve-pages", move |stop_signal| {
-        let send = |envelope: &_| outbound.send(envelope);
-        page_exchange::serve_pages(&context.repair_inbox.pages, &reader, send, stop_signal);
+    let server = StateServer::new(reader);
+    spawn_thread(threads, "serve-state", move |stop_signal| {
+        state_exchange::serve_state(&context, server, &outbound, &filter, stop_signal);
+    })
+}
+
+/// It must precede the core's first message from a peer, since an empty node may not fetch blocks yet.
+pub fn spawn_snapshot_fetcher(
+    threads: &mut Threads,
+    context: Arc<Context>,
+    config: &NodeConfig,
+    reader: Reader,
+    outbound: Arc<OutboundLinks>,
+) -> Result<(), NodeError> {
+    let mut fetcher = SnapshotFetcher::new(reader, config.node, config.snapshot_lag_bytes);
+    let is_paused = fetcher.should_pause_catch_up(Duration::ZERO);
+    context.send_input(Input::PauseCatchUp(is_paused));
+    spawn_thread(threads, "fetch-snapshot", move |stop_signal| {
+        state_exchange::fetch_snapshot(&context, &mut fetcher, &outbound, is_paused, stop_signal);
+        (context.needs_restart).store(fetcher.is_complete(), Ordering::Relaxed);
     })
 }
 

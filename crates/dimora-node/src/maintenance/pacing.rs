@@ -13,6 +13,6 @@ pub(super) const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) fn sleep_until_stop(duration: Duration, stop_signal: &CancellationToken) {
     let start = Instant::now();
     while !stop_signal.is_cancelled() && start.elapsed() < duration {
-        std::thread::sleep(STOP_POLL_INTERVAL);
+        std::thread::sleep(STOP_POLL_INTERVAL.min(duration.saturating_sub(start.elapsed())));
     }
 }

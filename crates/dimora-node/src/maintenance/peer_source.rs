@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::pacing::STOP_POLL_INTERVAL;
 use super::page_exchange::PageInbox;
+use super::state_exchange::StateInbox;
 use crate::peers::compute_silence_timeout;
 
 /// The largest block of 13 lanes fits. Later messages of the same request are dropped.
@@ -57,6 +58,7 @@ pub struct RepairInbox {
     response: Mutex<Option<Response>>,
     has_changed: Condvar,
     pub(super) pages: PageInbox,
+    pub state: StateInbox,
     /// From each peer's last handshake. A response has at least two of them.
     round_trips: Mutex<HashMap<NodeId, Duration>>,
 }
@@ -81,7 +83,8 @@ impl RepairInbox {
 
     pub fn offer_message(&self, peer: NodeId, message: &PeerMessage, size_bytes: usize) {
         self.pages.offer_message(peer, message);
-        if !message.is_bulk() || matches!(message, PeerMessage::Pages { .. }) {
+        self.state.offer_message(peer, message);
+        if !message.is_bulk() || matches!(message, PeerMessage::StateResponse(_)) {
             return;
         }
         let mut response = self.response.lock();

@@ -34,6 +34,7 @@ pub struct Metrics {
     pub served_block_bytes: Counter,
     pub repaired_segments: Counter,
     pub damaged_segments: Gauge,
+    pub snapshot_missing_bytes: Gauge,
     pub disk_available_bytes: Gauge,
     pub disk_size_bytes: Gauge,
     pub archive_available_bytes: Gauge,
@@ -99,6 +100,10 @@ impl Metrics {
             archive_size_bytes: builder.create(
                 "archive_size_bytes",
                 "Size of the archive's disk, or 0 without one",
+            ),
+            snapshot_missing_bytes: builder.create(
+                "snapshot_missing_bytes",
+                "Size of the files that the snapshot which this node is fetching still lacks",
             ),
             damaged_segments: builder.create(
                 "damaged_segments",

@@ -223,10 +223,10 @@ struct Turn {
     remainder: RangeRequest,
 }
 
-/// Leaves three quarters of the send queue to live batches. Returns false on a timeout.
+/// Returns false on a timeout.
 async fn wait_for_queue_space(link: &OutboundLink) -> bool {
-    let (limit, start) = (&link.queue.limit, Instant::now());
-    while limit.usage() > limit.capacity() / 4 {
+    let start = Instant::now();
+    while !link.queue.has_room_for_catch_up() {
         if start.elapsed() > QUEUE_TIMEOUT {
             return false;
         }

@@ -63,6 +63,11 @@ impl SendQueue {
         self.has_frames.notify_one();
     }
 
+    /// Blocks and state for a lagging peer leave three quarters of the queue to live batches.
+    pub fn has_room_for_catch_up(&self) -> bool {
+        self.limit.usage() <= self.limit.capacity() / 4
+    }
+
     pub fn clear(&self) {
         *self.frames.lock() = Frames::default();
         self.limit.set_usage(0);

@@ -127,6 +127,7 @@ impl Driver {
                         .request_blocks(peer, id, first_height, count, filter);
                 }
                 Effect::CompareBlock(tip) => self.block_server.compare_block(tip),
+                Effect::ReportLag(report) => self.context.repair_inbox.state.report_lag(report),
                 Effect::Event(event) => {
                     has_status_changed |= matches!(
                         event,

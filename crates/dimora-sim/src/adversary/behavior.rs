@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use dimora_consensus::{CutContext, Effect, Envelope, Input, Now, Recipient};
 use dimora_types::{
-    Committee, Height, NodeId, PeerMessage, SecretKey, Signable, Signed, SignedRequest, View,
+    Committee, Height, NodeId, PeerMessage, SecretKey, Signable, Signed, SignedRequest,
+    StateResponse, View,
 };
 
 use crate::random::Random;
@@ -41,6 +42,9 @@ pub trait Behavior: Send {
 
     /// Called about every 20 ms.
     fn handle_tick(&mut self, _context: &mut Context) {}
+
+    /// May change a response with state for a peer.
+    fn alter_state(&mut self, _response: &mut StateResponse) {}
 }
 
 pub enum Verdict {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use dimora_consensus::{Effect, Recipient, build_block_messages};
 use dimora_types::{
     Batch, BatchFilter, Block, BlockCertificate, BlockHeader, Height, NodeId, PeerMessage,
-    ProbeResponse, Progress, Proposal, Reply, ReplySignature, hash_value,
+    ProbeResponse, Progress, Proposal, Reply, ReplySignature, StateResponse, hash_value,
 };
 
 use super::behavior::{Behavior, Context, Verdict};
@@ -121,6 +121,28 @@ fn inflate_progress(progress: &Progress) -> Progress {
 }
 
 impl Behavior for Forge {
+    /// A forged page costs the receiver most, since only its whole generation refutes it. So half of the
+    /// ledgers are genuine.
+    fn alter_state(&mut self, response: &mut StateResponse) {
+        let flip_bit = |bytes: &mut [u8]| {
+            if let Some(byte) = bytes.get_mut(bytes.len() / 2) {
+                *byte ^= 1;
+            }
+        };
+        match response {
+            StateResponse::Estimate(estimate) => {
+                estimate.missing_log_bytes = !estimate.missing_log_bytes;
+            }
+            StateResponse::Ledger { height, bytes, .. } if height.is_multiple_of(2) => {
+                flip_bit(bytes)
+            }
+            StateResponse::Pages { pages, .. } => {
+                pages.0.iter_mut().take(1).for_each(|page| flip_bit(page));
+            }
+            StateResponse::Offer(_) | StateResponse::Ledger { .. } => {}
+        }
+    }
+
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         Verdict::Replace(match message {
             PeerMessage::Reply(reply) => {

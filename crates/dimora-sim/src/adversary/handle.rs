@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use dimora_consensus::{CutContext, CutPolicy};
-use dimora_types::{Height, NodeId};
+use dimora_types::{Height, NodeId, StateResponse};
 
 use super::behavior::Behavior;
 use super::spec::BehaviorSpec;
@@ -46,6 +46,14 @@ impl AdversaryHandle {
     /// about them or about itself.
     pub fn set_colluders(&self, colluders: Vec<NodeId>) {
         self.lock_active_set().colluders = colluders;
+    }
+
+    /// Returns what the node sends in place of `response`. Its storage builds that, without the core.
+    pub fn filter_state(&self, mut response: StateResponse) -> StateResponse {
+        for (_, behavior) in &mut self.lock_active_set().behaviors {
+            behavior.alter_state(&mut response);
+        }
+        response
     }
 
     /// Returns the policy that the wrapped core must be built with.

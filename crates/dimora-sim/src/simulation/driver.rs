@@ -81,6 +81,17 @@ impl Simulation {
             Task::Receive { from, key, .. } if process.committee.get_key(from) != Some(&key) => {
                 return Ok(());
             }
+            Task::Receive {
+                from,
+                message: PeerMessage::StateRequest(request),
+                ..
+            } => return self.serve_state(host, from, request),
+            Task::Receive {
+                from,
+                message: PeerMessage::StateResponse(response),
+                ..
+            } => return self.advance_fetcher(host, Some((from, &response))),
+            Task::PollFetcher => return self.advance_fetcher(host, None),
             Task::Receive { from, message, .. } => {
                 if self.history.last_key_change().is_some() && self.lacks_new_key(host) {
                     self.get_process(host).senders_under_old_keys.insert(from);
@@ -198,6 +209,12 @@ impl Simulation {
                 self.serve_blocks(host, peer, id, first_height, count, &filter)?;
             }
             Effect::CompareBlock(tip) => self.compare_block(host, tip)?,
+            Effect::ReportLag(report) => {
+                let uptime = self.hosts[host].read_clocks(self.now).uptime;
+                if let Some(fetcher) = &mut self.get_process(host).fetcher {
+                    fetcher.record_lag(report, uptime);
+                }
+            }
             Effect::Event(event) if is_correct => self.record_event(node, event)?,
             Effect::Event(_) => {}
             Effect::Halt(reason) => {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Envelope, Input, Now, Replica};
-use dimora_storage::{ExecutedBlock, Executor, LogWriter, Maintenance, Reader};
+use dimora_storage::{
+    ExecutedBlock, Executor, LogWriter, Maintenance, Reader, SnapshotFetcher, StateServer,
+};
 use dimora_types::{
     Block, ClusterFile, Committee, Digest, GroupCommit, Height, NodeId, PeerMessage, PublicKey,
     SignedRequest, Timestamp, View,
@@ -35,6 +37,7 @@ pub enum Task {
     },
     Poll,
     Maintain,
+    PollFetcher,
     Commit {
         writes: Box<GroupCommit>,
         then_send: Vec<Envelope>,
@@ -78,6 +81,8 @@ pub struct Host {
     pub appears_alive_until: Duration,
     /// Set for good once synced data has been damaged.
     pub has_lost_data: bool,
+    /// Set for good once a start may install a fetched snapshot, after which blocks and entries are missing.
+    pub may_have_snapshot: bool,
     /// Present from the damage until the node reports it, or votes without having noticed.
     pub unnoticed_loss: Option<UnnoticedLoss>,
     /// The height of the last block that the store has reported durable.
@@ -97,6 +102,8 @@ pub struct Process {
     pub executor: Executor,
     pub reader: Reader,
     pub maintenance: Maintenance,
+    pub state_server: StateServer,
+    pub fetcher: Option<SnapshotFetcher>,
     pub started_at: Duration,
     /// The time of the earliest scheduled [`Task::Poll`].
     pub next_poll: Duration,

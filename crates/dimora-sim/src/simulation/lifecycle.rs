@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Core, Input, Replica, ReplicaOptions};
 
-use dimora_storage::{Maintenance, Retention, StorageError, Store};
+use dimora_storage::{Maintenance, Retention, StateServer, StorageError, Store};
 use dimora_types::{Height, NodeId, RecoveredState};
 
 use super::host::{Process, Task};
@@ -277,6 +277,8 @@ impl Simulation {
             committee,
             writer,
             executor,
+            state_server: StateServer::new(reader.clone()),
+            fetcher: None,
             reader,
             maintenance,
             started_at: self.now,
@@ -291,6 +293,7 @@ impl Simulation {
             service: None,
         });
         self.start_service(index);
+        self.start_fetcher(index);
         let base_height = self.committee.era().record.base_height();
         if self.config.is_founding_automatic && self.history.height() == base_height {
             self.deliver_input(index, Input::FoundingAuthorized);

@@ -105,12 +105,12 @@ impl Simulation {
         }
     }
 
-    /// Only a disk that has been damaged is scrubbed, because a pass reads the whole log.
+    /// Only a disk that has been damaged or has skipped blocks is scrubbed, because a pass reads the whole log.
     pub(super) fn maintain_store(&mut self, host: usize) -> Result<(), StorageError> {
         self.get_process(host)
             .maintenance
             .process_sealed_segments()?;
-        while self.hosts[host].has_lost_data {
+        while self.hosts[host].has_lost_data || self.hosts[host].may_have_snapshot {
             match self.get_process(host).maintenance.scrub_next_segment()? {
                 ScrubStep::Intact { .. } => {}
                 ScrubStep::Damaged(heights) => self.repair_blocks(host, heights)?,

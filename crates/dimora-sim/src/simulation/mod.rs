@@ -18,6 +18,7 @@ mod maintenance;
 mod messaging;
 mod progress;
 mod real_banks;
+mod snapshots;
 mod ticks;
 
 use std::collections::BTreeMap;

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use dimora_ledger::{Generation, ID_PAGE_BYTES, PageRecords, decode_id_page, hash_id_page};
-use dimora_types::{Digest, IdLogKind};
+use dimora_types::{Digest, IdLogKind, MAX_FETCHED_PAGE_COUNT, PageRange};
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -93,6 +93,23 @@ impl PageFile {
             log: self.log,
             first_page_number: self.pages.start,
         }
+    }
+
+    /// Returns the pages of this generation's chunk at `index`, which fit in one response to a peer.
+    pub fn get_chunk(&self, index: u64) -> PageRange {
+        let max_count = u64::from(MAX_FETCHED_PAGE_COUNT);
+        let first_page_number = self.pages.start + index * max_count;
+        let remaining_count = self.pages.end.saturating_sub(first_page_number);
+        PageRange {
+            log: self.log,
+            generation_start: self.pages.start,
+            first_page_number,
+            page_count: remaining_count.min(max_count) as u16,
+        }
+    }
+
+    pub fn count_chunks(&self) -> u64 {
+        (self.pages.end - self.pages.start).div_ceil(MAX_FETCHED_PAGE_COUNT.into())
     }
 
     /// Repairs the file in `directory` from `source`, which is the same generation from another execution or a peer.

@@ -37,6 +37,7 @@ use repairer::Repairer;
 pub use retention::Retention;
 pub use scrubber::ScrubStep;
 use scrubber::Scrubber;
+pub(crate) use segment_files::remove_segment;
 
 use crate::disk::DiskSpace;
 use crate::error::{IoContext, Result, StorageError};

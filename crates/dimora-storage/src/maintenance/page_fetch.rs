@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use dimora_ledger::ID_PAGE_BYTES;
-use dimora_types::{MAX_FETCHED_PAGE_COUNT, PageRange};
+use dimora_types::PageRange;
 
 use super::repair_source::PageSource;
 use crate::error::{Result, tolerate_damage};
@@ -119,9 +119,8 @@ impl PageFetch<'_> {
 
     /// Divides the generation into ranges that fit in one response.
     fn list_chunks(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        let Range { start, end } = self.target.pages;
-        let starts = (start..end).step_by(MAX_FETCHED_PAGE_COUNT.into());
-        starts.map(move |start| start..end.min(start + u64::from(MAX_FETCHED_PAGE_COUNT)))
+        let target = self.target.clone();
+        (0..target.count_chunks()).map(move |index| target.get_chunk(index).list_numbers())
     }
 }
 

@@ -39,7 +39,7 @@ pub(super) fn remove_temporary_segment(
     directory.remove_temporary_file(&TABLE_NAMES.format_name(first_height))
 }
 
-pub(super) fn remove_segment(directory: &DataDirectory, first_height: Height) -> Result<()> {
+pub(crate) fn remove_segment(directory: &DataDirectory, first_height: Height) -> Result<()> {
     directory.remove_file(&TABLE_NAMES.format_name(first_height))?;
     directory.remove_file(&SEGMENT_NAMES.format_name(first_height))?;
     directory.sync()

@@ -43,7 +43,8 @@ pub use preparer::{BlockPreparer, Preparation};
 pub(crate) use restore::StateSource;
 pub(crate) use shared::SharedState;
 pub(crate) use stored::{
-    StoredHistory, StoredState, read_checked_ledger, read_stored_ledger, retry_read,
+    StoredHistory, StoredState, read_checked_ledger, read_checkpoint, read_stored_ledger,
+    retry_read,
 };
 
 use crate::directory::DataDirectory;

@@ -47,7 +47,7 @@ fn open_in_either<T>(
 }
 
 /// Returns `None` if there is no checkpoint.
-fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkpoint>> {
+pub(crate) fn read_checkpoint(directory: &DataDirectory) -> Result<Option<Checkpoint>> {
     if !directory.contains_value(CHECKPOINT_NAME)? {
         return Ok(None);
     }

@@ -31,5 +31,6 @@ mod pruned_rebuild;
 mod request_index;
 mod restore;
 mod script;
+mod snapshot_fetch;
 mod time_ordered_ids;
 mod verify;

@@ -92,6 +92,11 @@ impl FaultInjector {
         Arc::new(state.disk.insert(disk).clone())
     }
 
+    /// Unlocks the data directory of a node that has stopped.
+    pub fn release_disk(&self) {
+        self.state.lock().disk = None;
+    }
+
     pub fn read_clock(&self) -> Timestamp {
         let offset_ms = self.clock_offset_ms.load(Ordering::Relaxed);
         Timestamp(read_wall_clock().0.saturating_add_signed(offset_ms))

@@ -35,10 +35,10 @@ pub fn run_node() -> Result<()> {
     let injector = Arc::new(FaultInjector::default());
     injector.set_faults(setup.faults.clone())?;
     let (sender, reports) = mpsc::channel();
-    let hooks = build_hooks(&setup, &config, &injector, sender.clone());
+    let command_injector = injector.clone();
     // Both threads run during recovery, so that a power loss can interrupt it.
     thread::spawn(move || {
-        if let Err(error) = injector.serve_commands() {
+        if let Err(error) = command_injector.serve_commands() {
             eprintln!("error: cannot apply a command of the runner: {error:#}");
         }
         std::process::exit(2);
@@ -49,23 +49,29 @@ pub fn run_node() -> Result<()> {
             .try_for_each(|report| write_message(&mut stdout(), &report))
     });
 
-    let node = Node::start(config, hooks)?;
-    tokio::runtime::Builder::new_current_thread()
+    let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
-        .build()?
-        .block_on(async {
-            while tokio::time::timeout(STATUS_INTERVAL, node.wait_for_stop())
-                .await
-                .is_err()
-            {
-                let status = Box::new((*node.get_status()).clone());
-                let _ = sender.send(NodeReport::Status {
-                    status,
-                    sent_bytes: node.get_sent_bytes(),
-                });
-            }
+        .build()?;
+    loop {
+        let hooks = build_hooks(&setup, &config, &injector, sender.clone());
+        let node = Node::start(config.clone(), hooks)?;
+        runtime.block_on(report_until_stop(&node, &sender));
+        let needs_restart = node.needs_restart();
+        node.stop()?;
+        if !needs_restart {
+            return Ok(());
+        }
+        injector.release_disk();
+    }
+}
+
+async fn report_until_stop(node: &Node, reports: &mpsc::Sender<NodeReport>) {
+    while (tokio::time::timeout(STATUS_INTERVAL, node.wait_for_stop()).await).is_err() {
+        let _ = reports.send(NodeReport::Status {
+            status: Box::new((*node.get_status()).clone()),
+            sent_bytes: node.get_sent_bytes(),
         });
-    Ok(node.stop()?)
+    }
 }
 
 fn build_hooks(
@@ -86,7 +92,8 @@ fn build_hooks(
         can_lose_power,
         ..
     } = *setup;
-    let [for_core, for_disk, for_clock, for_responses] = [(); 4].map(|()| injector.clone());
+    let [for_core, for_disk, for_clock, for_responses, for_state] =
+        [(); 5].map(|()| injector.clone());
     Hooks {
         wrap_core: Box::new(move |core| {
             if !can_be_hostile {
@@ -104,6 +111,7 @@ fn build_hooks(
         wrap_archive: Box::new(|disk| disk),
         wall_clock: Arc::new(move || for_clock.read_clock()),
         response_filter: Arc::new(move |message| Some(for_responses.filter_response(message))),
+        state_filter: Arc::new(move |response| for_state.adversary.filter_state(response)),
         connector: Arc::new(injector.connector.clone()),
     }
 }

@@ -43,16 +43,20 @@ pub fn run_traced_node(arguments: &TraceArguments) -> Result<()> {
         .name("trace".to_owned())
         .spawn(move || write_events(&events, file))?;
     let node = config.node;
-    let committee = config.cluster.committee().clone();
-    let hooks = arguments.hostility.build_hooks(&config);
-    let wrap_core = hooks.wrap_core;
-    let hooks = Hooks {
-        wrap_core: Box::new(move |core| {
-            Box::new(Tracer::new(wrap_core(core), node, &committee, sender))
-        }),
-        ..hooks
+    let node_config = config.clone();
+    let build_hooks = move || {
+        let committee = config.cluster.committee().clone();
+        let hooks = arguments.hostility.build_hooks(&config);
+        let wrap_core = hooks.wrap_core;
+        let sender = sender.clone();
+        Hooks {
+            wrap_core: Box::new(move |core| {
+                Box::new(Tracer::new(wrap_core(core), node, &committee, sender))
+            }),
+            ..hooks
+        }
     };
-    dimora_node::run_with_hooks(config, hooks)?;
+    dimora_node::run_with_hooks(node_config, build_hooks)?;
     let result = writer.join().expect("the writer does not panic");
     result.context("cannot write the trace")
 }

@@ -52,6 +52,7 @@ pub struct BlockSync {
     /// Set from the start, and from being far behind, until the node votes and needs no range.
     is_rejoining: bool,
     needs_ranges: bool,
+    is_pause_requested: bool,
 }
 
 impl BlockSync {
@@ -67,6 +68,7 @@ impl BlockSync {
             is_far_behind: false,
             is_rejoining: true,
             needs_ranges: false,
+            is_pause_requested: false,
         }
     }
 
@@ -84,6 +86,20 @@ impl BlockSync {
     /// bank's receipt would wait for all of those blocks.
     pub fn is_rejoining(&self) -> bool {
         self.is_rejoining && self.needs_ranges
+    }
+
+    /// Returns the block height that f+1 peers claim, if the node needs ranges to reach it.
+    pub fn get_range_target(&self) -> Option<Height> {
+        self.needs_ranges.then_some(self.target_height)
+    }
+
+    pub(super) fn set_paused(&mut self, is_paused: bool) {
+        self.is_pause_requested = is_paused;
+    }
+
+    /// Returns true while the node fetches no block, because its driver fetches a snapshot.
+    pub(super) fn is_paused(&self) -> bool {
+        self.is_pause_requested && self.needs_ranges
     }
 
     /// Returns true if the next block has timed out once per node, and none of its data has arrived meanwhile.
@@ -121,6 +137,10 @@ impl BlockSync {
         self.needs_ranges = needs_ranges;
         let has_rejoined = local.env.is_voting() && !needs_ranges;
         self.is_rejoining = self.is_far_behind || self.is_rejoining && !has_rejoined;
+        if self.is_paused() {
+            self.waiting_since = local.env.uptime();
+            return;
+        }
         let needs_proposals =
             needs_ranges && ranges::is_before_revocation(local) && delivery.is_missing(height + 1);
         let has_near_gap = needs_proposals && delivery.has_near_gap();

@@ -13,4 +13,5 @@ mod long_gaps;
 mod lost_certificates;
 mod rejoining;
 mod repairs_in_turn;
+mod snapshot_joins;
 mod unconfirmed_start;

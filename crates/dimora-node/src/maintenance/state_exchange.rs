@@ -1,0 +1,131 @@
+//! The threads that serve state to the peers, and that fetch a snapshot from them.
+//!
+//! The core ignores these messages, so the links pass a copy of them here.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dimora_consensus::{Envelope, Input, Recipient};
+use dimora_storage::{SnapshotFetcher, StateServer};
+use dimora_transport::Channel;
+use dimora_types::{LagReport, NodeId, PeerMessage, StateRequest, StateResponse, encode};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use super::pacing::{STOP_POLL_INTERVAL, sleep_until_stop};
+use super::peer_queues::PeerQueues;
+use crate::context::Context;
+use crate::hooks::StateFilter;
+use crate::peers::OutboundLinks;
+
+/// Added to the size of each response, so that the rate also bounds the number of disk reads.
+const RESPONSE_OVERHEAD_BYTES: usize = 64 << 10;
+
+/// How often a waiting request looks for space in its peer's send queue.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct StateInbox {
+    requests: PeerQueues<StateRequest>,
+    responses: PeerQueues<Arc<StateResponse>>,
+    lag_report: Mutex<Option<LagReport>>,
+}
+
+impl StateInbox {
+    pub(super) fn offer_message(&self, peer: NodeId, message: &PeerMessage) {
+        match message {
+            PeerMessage::StateRequest(request) => self.requests.push_message(peer, *request),
+            PeerMessage::StateResponse(response) => {
+                self.responses.push_message(peer, response.clone());
+            }
+            _ => {}
+        }
+    }
+
+    pub fn report_lag(&self, report: LagReport) {
+        *self.lag_report.lock() = Some(report);
+    }
+}
+
+pub(super) fn serve_state(
+    context: &Context,
+    mut server: StateServer,
+    outbound: &OutboundLinks,
+    filter: &StateFilter,
+    stop_signal: &CancellationToken,
+) {
+    let requests = &context.repair_inbox.state.requests;
+    let find_queue = |peer| Some(&outbound.find_link(peer, Channel::Bulk)?.queue);
+    let has_room = |peer| find_queue(peer).is_some_and(|queue| queue.has_room_for_catch_up());
+    let started_at = Instant::now();
+    while !stop_signal.is_cancelled() {
+        server.expire_offers(started_at.elapsed());
+        let timeout = if requests.is_empty() {
+            STOP_POLL_INTERVAL
+        } else {
+            QUEUE_POLL_INTERVAL
+        };
+        let Some((peer, request)) = requests.take_message(timeout, has_room) else {
+            continue;
+        };
+        let mut cost_bytes = RESPONSE_OVERHEAD_BYTES;
+        match server.serve_request(peer, request, started_at.elapsed()) {
+            Ok(response) => {
+                if let Some((response, queue)) = response.map(&**filter).zip(find_queue(peer)) {
+                    let frame = encode(&PeerMessage::StateResponse(Arc::new(response)));
+                    cost_bytes = cost_bytes.max(frame.len());
+                    queue.push(Arc::new(frame));
+                }
+            }
+            Err(error) => tracing::warn!(%error, "cannot read state for a peer"),
+        }
+        context.catch_up_budget.charge_bytes(cost_bytes);
+        sleep_until_stop(context.catch_up_budget.get_delay(), stop_signal);
+    }
+}
+
+/// Returns once the node stops, or must start again because a snapshot is complete.
+pub(super) fn fetch_snapshot(
+    context: &Context,
+    fetcher: &mut SnapshotFetcher,
+    outbound: &OutboundLinks,
+    mut is_paused: bool,
+    stop_signal: &CancellationToken,
+) {
+    let inbox = &context.repair_inbox.state;
+    let started_at = Instant::now();
+    let mut next_log_at = Duration::ZERO;
+    while !stop_signal.is_cancelled() && !fetcher.is_complete() {
+        let timeout = STOP_POLL_INTERVAL * u32::from(!fetcher.has_local_work());
+        let response = inbox.responses.take_message(timeout, |_| true);
+        let now = started_at.elapsed();
+        if let Some(report) = inbox.lag_report.lock().take() {
+            fetcher.record_lag(report, now);
+        }
+        let result = response
+            .map_or(Ok(()), |(peer, it)| fetcher.handle_response(peer, &it, now))
+            .and_then(|()| fetcher.poll_requests(started_at.elapsed()));
+        let requests = result.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot store a snapshot, so the node fetches blocks for now");
+            Vec::new()
+        });
+        for (peer, request) in requests {
+            outbound.send(&Envelope {
+                recipient: Recipient::Node(peer),
+                message: PeerMessage::StateRequest(request),
+            });
+        }
+        if is_paused != fetcher.should_pause_catch_up(now) {
+            is_paused = !is_paused;
+            context.send_input(Input::PauseCatchUp(is_paused));
+        }
+        let missing_bytes = fetcher.count_missing_bytes();
+        (context.metrics.snapshot_missing_bytes).set(missing_bytes as i64);
+        if missing_bytes > 0 && !fetcher.has_local_work() && now >= next_log_at {
+            next_log_at = now + PROGRESS_LOG_INTERVAL;
+            tracing::info!(missing_mib = missing_bytes >> 20, "fetching a snapshot");
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Gets every generation of a proved ledger: from this node's own files, or from several peers at once.
+//!
+//! Each peer supplies one generation at a time, oldest first, since those expire first. At least f+1 peers do so,
+//! so one is correct. Once no generation is left, idle peers duplicate the slow downloads, and the first to end wins.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use dimora_ledger::{Generation, ID_PAGE_BYTES, Ledger};
+use dimora_types::{IdLogKind, NodeId, PageList, PageRange, StateRequest};
+
+use super::Requests;
+use super::page_download::{PageDownload, PagesResult};
+use crate::directory::DataDirectory;
+use crate::disk::check_space;
+use crate::error::{Result, tolerate_damage};
+use crate::ids::{PageFile, PageFileId, get_id_log};
+
+/// With the default rate of each peer, this many fill a link of 2 Gbit/s beside one that withholds.
+const MIN_DOWNLOAD_COUNT: usize = 4;
+
+/// A peer that lacked a page is asked for that generation again after this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A generation counts as expired once f+1 peers have lacked it this long. The newest one needs their next checkpoint.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The index that the next start builds takes up to this fraction of the pages' size.
+const INDEX_SIZE_DIVISOR: u64 = 3;
+
+struct MissingGeneration {
+    generation: (IdLogKind, Generation),
+    /// For each peer that lacks it, the times of the first and the last such response.
+    lacking_peers: BTreeMap<NodeId, (Duration, Duration)>,
+}
+
+pub(super) struct PageFetch {
+    own_directory: DataDirectory,
+    directory: DataDirectory,
+    /// The generations that a file on this disk may hold already.
+    unchecked: Vec<(IdLogKind, Generation)>,
+    missing: BTreeMap<PageFileId, MissingGeneration>,
+    index_bytes: u64,
+    downloads: BTreeMap<NodeId, PageDownload>,
+    /// The peers whose download another has overtaken. They are chosen last.
+    slow_peers: BTreeSet<NodeId>,
+}
+
+fn measure_generation(generation: &Generation) -> u64 {
+    (generation.pages.end - generation.pages.start) * ID_PAGE_BYTES as u64
+}
+
+impl PageFetch {
+    /// Keeps those files of an earlier attempt in `directory` that `ledger` lists.
+    pub fn new(
+        own_directory: &DataDirectory,
+        directory: &DataDirectory,
+        ledger: &Ledger,
+    ) -> Result<Self> {
+        let mut unchecked = Vec::new();
+        for log in IdLogKind::ALL {
+            let generations = get_id_log(ledger, log).list_generations();
+            unchecked.extend(generations.map(|generation| (log, generation.clone())));
+        }
+        let listed_names: BTreeSet<_> = (unchecked.iter())
+            .map(|(log, generation)| PageFileId::new(*log, generation).format_name())
+            .collect();
+        for name in directory.list_files()? {
+            if !listed_names.contains(&name) {
+                directory.remove_file(&name)?;
+            }
+        }
+        let total_bytes: u64 = unchecked.iter().map(|it| measure_generation(&it.1)).sum();
+        Ok(Self {
+            own_directory: own_directory.clone(),
+            directory: directory.clone(),
+            unchecked,
+            missing: BTreeMap::new(),
+            index_bytes: total_bytes / INDEX_SIZE_DIVISOR,
+            downloads: BTreeMap::new(),
+            slow_peers: BTreeSet::new(),
+        })
+    }
+
+    /// Reads the files of one generation. Returns false if none was left.
+    pub fn check_next_generation(&mut self) -> Result<bool> {
+        let Some((log, generation)) = self.unchecked.pop() else {
+            return Ok(false);
+        };
+        let id = PageFileId::new(log, &generation);
+        let has_intact_file = |directory: &DataDirectory| -> Result<bool> {
+            let verify = || PageFile::open(directory, log, &generation)?.verify_digest();
+            Ok(directory.contains_file(&id.format_name())? && tolerate_damage(verify())?.is_some())
+        };
+        if !has_intact_file(&self.directory)? {
+            self.directory.remove_file(&id.format_name())?;
+            if !has_intact_file(&self.own_directory)? {
+                let missing = MissingGeneration {
+                    generation: (log, generation),
+                    lacking_peers: BTreeMap::new(),
+                };
+                self.missing.insert(id, missing);
+            }
+        }
+        if self.unchecked.is_empty() {
+            let required_bytes = self.count_missing_bytes() + self.index_bytes;
+            check_space(&*self.directory.disk, required_bytes, Some(0))?;
+        }
+        Ok(true)
+    }
+
+    pub fn count_missing_bytes(&self) -> u64 {
+        let generations = self.missing.values().map(|it| &it.generation.1);
+        generations.map(measure_generation).sum()
+    }
+
+    pub fn has_unchecked_generation(&self) -> bool {
+        !self.unchecked.is_empty()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.unchecked.is_empty() && self.missing.is_empty()
+    }
+
+    /// Returns true if only a later snapshot can be completed.
+    pub fn has_expired_generation(&self, weak_quorum: usize, now: Duration) -> bool {
+        self.missing.values().any(|missing| {
+            let first_times = missing.lacking_peers.values().map(|times| times.0);
+            let overdue = first_times.filter(|since| now >= *since + EXPIRY_TIMEOUT);
+            overdue.count() >= weak_quorum
+        })
+    }
+
+    /// `peers` are in the order of preference.
+    pub fn request_pages(
+        &mut self,
+        peers: &[NodeId],
+        weak_quorum: usize,
+        now: Duration,
+        requests: &mut Requests,
+    ) -> Result<()> {
+        let mut idle_peers = peers.to_vec();
+        idle_peers.retain(|peer| !self.downloads.contains_key(peer));
+        idle_peers.sort_by_key(|peer| self.slow_peers.contains(peer));
+        for peer in idle_peers {
+            if self.downloads.len() < MIN_DOWNLOAD_COUNT.max(weak_quorum)
+                && let Some(missing) = self.select_generation(peer, now)
+            {
+                let download = PageDownload::start(&self.directory, peer, &missing.generation, now);
+                self.downloads.insert(peer, download?);
+            }
+        }
+        for (peer, download) in &mut self.downloads {
+            let ranges = download.poll_ranges(now);
+            requests.extend(ranges.map(|range| (*peer, StateRequest::Pages(range))));
+        }
+        Ok(())
+    }
+
+    /// Returns the oldest generation without a download, or else the oldest with slow ones only.
+    fn select_generation(&self, peer: NodeId, now: Duration) -> Option<&MissingGeneration> {
+        let list_downloads = |id| self.downloads.values().filter(move |it| it.id() == id);
+        let candidates = self.missing.iter().filter(|(id, missing)| {
+            let lacked_at = missing.lacking_peers.get(&peer).map(|times| times.1);
+            lacked_at.is_none_or(|lacked_at| now >= lacked_at + RETRY_INTERVAL)
+                && list_downloads(**id).all(PageDownload::is_slow)
+        });
+        let selected = candidates.min_by_key(|(id, _)| list_downloads(**id).count());
+        selected.map(|(_, missing)| missing)
+    }
+
+    pub fn record_pages(
+        &mut self,
+        peer: NodeId,
+        range: &PageRange,
+        pages: &PageList,
+        now: Duration,
+    ) -> Result<PagesResult> {
+        let Some(download) = self.downloads.get_mut(&peer) else {
+            return Ok(PagesResult::Ignored);
+        };
+        let id = download.id();
+        let result = download.record_pages(range, pages, now)?;
+        let missing = (self.missing.get_mut(&id)).expect("a download ends with its generation");
+        match result {
+            PagesResult::Ignored | PagesResult::Accepted => return Ok(result),
+            PagesResult::Unavailable => {
+                missing.lacking_peers.entry(peer).or_insert((now, now)).1 = now;
+            }
+            PagesResult::Refuted => {}
+            PagesResult::Complete => {
+                self.missing.remove(&id);
+                let duplicates = self.downloads.extract_if(.., |_, other| other.id() == id);
+                self.slow_peers.extend(duplicates.map(|(other, _)| other));
+                self.slow_peers.remove(&peer);
+            }
+        }
+        self.downloads.remove(&peer);
+        Ok(result)
+    }
+}

@@ -1,0 +1,458 @@
+//! A node fetches a snapshot from three peers, of which one may be hostile, and a start installs it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_ledger::testing::derive_test_key;
+use dimora_sim::{Random, SimulatedDisk};
+use dimora_storage::*;
+use dimora_types::*;
+
+use crate::faulty_disk::FaultyDisk;
+use crate::script::{Script, create_options, flip_bit, list_files, read_file};
+
+const NODE: NodeId = NodeId(3);
+/// The first peer that the node asks for pages.
+const FIRST_PEER: NodeId = NodeId(0);
+/// Of equal offers the node takes this peer's.
+const LAST_PEER: NodeId = NodeId(2);
+const STEP_DURATION: Duration = Duration::from_millis(100);
+
+type Filter<'a> = &'a dyn Fn(NodeId, StateResponse) -> Option<StateResponse>;
+
+fn pass_response(_: NodeId, response: StateResponse) -> Option<StateResponse> {
+    Some(response)
+}
+
+/// Three peers with equal stores.
+struct Peers<'a> {
+    script: &'a Script,
+    store: Store,
+    server: StateServer,
+    report: LagReport,
+    now: Duration,
+    served_page_count: usize,
+}
+
+impl<'a> Peers<'a> {
+    fn start(script: &'a Script, height: Height) -> Self {
+        let store = script.open_store(&SimulatedDisk::default()).unwrap();
+        let mut peers = Self {
+            script,
+            server: StateServer::new(store.reader.clone()),
+            store,
+            report: LagReport {
+                target_height: 0,
+                is_next_block_unavailable: false,
+                confirmed_keys: Some(Arc::new(script.cluster.file.committee().clone())),
+            },
+            now: Duration::ZERO,
+            served_page_count: 0,
+        };
+        peers.advance(height);
+        peers
+    }
+
+    fn advance(&mut self, height: Height) {
+        self.script.advance_store(&mut self.store, height);
+        let group = GroupCommit {
+            certificates: vec![self.script.get_step(height).certificate.clone()],
+            ..GroupCommit::default()
+        };
+        self.store.writer.commit(&group).unwrap();
+        self.store.executor.write_checkpoint().unwrap();
+        self.report.target_height = height;
+    }
+
+    /// Returns true if the snapshot is complete within `duration_s`.
+    fn serve_fetcher(
+        &mut self,
+        fetcher: &mut SnapshotFetcher,
+        duration_s: u64,
+        filter: Filter,
+    ) -> Result<bool, StorageError> {
+        let deadline = self.now + Duration::from_secs(duration_s);
+        while self.now < deadline && !fetcher.is_complete() {
+            self.now += STEP_DURATION;
+            fetcher.record_lag(self.report.clone(), self.now);
+            for (peer, request) in fetcher.poll_requests(self.now)? {
+                let response = self.server.serve_request(NODE, request, self.now).unwrap();
+                if let Some(StateResponse::Pages { pages, .. }) = &response {
+                    self.served_page_count += pages.0.len();
+                }
+                if let Some(response) = response.and_then(|it| filter(peer, it)) {
+                    fetcher.handle_response(peer, &response, self.now)?;
+                }
+            }
+        }
+        Ok(fetcher.is_complete())
+    }
+
+    fn fetch_snapshot(
+        &mut self,
+        disk: &SimulatedDisk,
+        filter: Filter,
+    ) -> Result<bool, StorageError> {
+        let store = self.script.open_store(disk)?;
+        self.serve_fetcher(&mut SnapshotFetcher::new(store.reader, NODE, 0), 15, filter)
+    }
+}
+
+/// Each transfer has a permanent marker, and later blocks repeat earlier ids.
+fn create_script() -> Script {
+    Script::generate_undated(60, 8)
+}
+
+/// Requires the state at `height`, the right results of the later blocks, and then the whole history.
+fn check_installation(script: &Script, disk: &SimulatedDisk, height: Height) {
+    let mut store = script.open_store(disk).unwrap();
+    assert_eq!(store.executor.ledger().height(), height);
+    assert_eq!(store.reader.get_last_height(), height);
+    assert!(store.reader.is_history_incomplete() || store.reader.get_first_height() > height);
+    assert!(!(list_files(disk, "").iter()).any(|name| name.starts_with("snapshot-")));
+    script.advance_store(&mut store, script.last_height());
+    script.repair_store(&store.reader);
+    script.check_reads(&store.reader);
+    assert!(!store.reader.lacks_history());
+    store.writer.close().unwrap();
+    drop(store.executor);
+    assert_eq!(script.verify_disk(disk).unwrap().first_height, 1);
+}
+
+#[test]
+fn empty_node_starts_its_log_after_the_snapshot_and_fetches_the_rest_later() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    let mut peers = Peers::start(&script, 40);
+    assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
+    assert!(
+        !list_files(&disk, ".pages")
+            .iter()
+            .all(|it| it.contains("ids-"))
+    );
+    let store = script.open_store(&disk).unwrap();
+    assert_eq!(store.reader.get_first_height(), 41);
+    assert_eq!(store.reader.get_damage_count(), 0);
+    drop(store);
+    check_installation(&script, &disk, 40);
+}
+
+#[test]
+fn node_that_is_behind_keeps_its_journal_and_its_blocks() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 12);
+    let journal_records = script.open_store(&disk).unwrap().recovered.journal_records;
+    assert!(
+        Peers::start(&script, 40)
+            .fetch_snapshot(&disk, &pass_response)
+            .unwrap()
+    );
+    let store = script.open_store(&disk).unwrap();
+    assert_eq!(store.recovered.journal_records, journal_records);
+    assert!(!journal_records.is_empty() && !store.recovered.is_damaged);
+    for height in 1..=12 {
+        assert!(store.reader.read_block(height).unwrap().is_some());
+    }
+    drop(store);
+    check_installation(&script, &disk, 40);
+}
+
+#[test]
+fn generations_that_the_node_holds_are_not_fetched() {
+    let script = Script::generate(60, 4, 80);
+    let served_counts = [1, 35].map(|height| {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        script.write_certified_blocks(&disk, height);
+        assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
+        check_installation(&script, &disk, 40);
+        peers.served_page_count
+    });
+    assert!(served_counts[1] < served_counts[0], "{served_counts:?}");
+}
+
+#[test]
+fn hostile_peer_only_delays_the_fetch() {
+    let script = create_script();
+    let alterations: [fn(StateResponse) -> Option<StateResponse>; 8] = [
+        |_| None,
+        |response| (!matches!(response, StateResponse::Ledger { .. })).then_some(response),
+        |response| (!matches!(response, StateResponse::Pages { .. })).then_some(response),
+        |mut response| {
+            if let StateResponse::Ledger { bytes, .. } = &mut response {
+                *bytes.last_mut().unwrap() ^= 1;
+            }
+            Some(response)
+        },
+        |mut response| {
+            if let StateResponse::Pages { pages, .. } = &mut response {
+                pages.0[0][20] ^= 1;
+            }
+            Some(response)
+        },
+        |mut response| {
+            if let StateResponse::Pages { pages, .. } = &mut response {
+                pages.0.pop();
+            }
+            Some(response)
+        },
+        |mut response| {
+            if let StateResponse::Offer(offer) = &mut response {
+                offer.ledger_bytes = u64::MAX;
+            }
+            Some(response)
+        },
+        |mut response| {
+            if let StateResponse::Offer(offer) = &mut response {
+                Arc::make_mut(&mut offer.certificate).header.state_hash = Digest::default();
+            }
+            Some(response)
+        },
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        for hostile_peer in [FIRST_PEER, LAST_PEER] {
+            let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+            let filter = |peer, response| {
+                if peer == hostile_peer {
+                    alter(response)
+                } else {
+                    Some(response)
+                }
+            };
+            let is_complete = peers.fetch_snapshot(&disk, &filter).unwrap();
+            assert!(is_complete, "alteration {index} by {hostile_peer}");
+            check_installation(&script, &disk, 40);
+        }
+    }
+}
+
+/// All peers lie here, so only the checks stand between the forgery and the node.
+#[test]
+fn forged_state_is_never_installed() {
+    let script = create_script();
+    let other_ledger = {
+        let mut store = script.open_store(&SimulatedDisk::default()).unwrap();
+        script.advance_store(&mut store, 39);
+        store.executor.ledger().clone()
+    };
+    let other_bytes = other_ledger.encode_snapshot();
+    let replace_ledger = |has_false_header, mut response| {
+        match &mut response {
+            StateResponse::Offer(offer) => {
+                offer.ledger_bytes = other_bytes.len() as u64;
+                if has_false_header {
+                    let header = &mut Arc::make_mut(&mut offer.certificate).header;
+                    header.state_hash = other_ledger.state_hash();
+                }
+            }
+            StateResponse::Ledger { bytes, .. } => bytes.clone_from(&other_bytes),
+            _ => {}
+        }
+        Some(response)
+    };
+    let forge_markers = |_, mut response| {
+        if let StateResponse::Pages { range, pages } = &mut response
+            && range.log == IdLogKind::Permanent
+        {
+            pages.0[0][20] ^= 1;
+        }
+        Some(response)
+    };
+    let filters: [Filter; 3] = [
+        &|_, response| replace_ledger(false, response),
+        &|_, response| replace_ledger(true, response),
+        &forge_markers,
+    ];
+    for filter in filters {
+        let disk = SimulatedDisk::default();
+        assert!(
+            !Peers::start(&script, 40)
+                .fetch_snapshot(&disk, filter)
+                .unwrap()
+        );
+        assert_eq!(
+            script.open_store(&disk).unwrap().executor.ledger().height(),
+            0
+        );
+    }
+}
+
+/// T2
+#[test]
+fn certificate_counts_only_under_confirmed_and_unrevoked_keys() {
+    let script = create_script();
+    let public_key = derive_test_key(Submitter::Node(NodeId(9))).public_key();
+    let node = NodeId(0);
+    let revocation = Revocation {
+        last_height: script.last_height(),
+        last_view: View(0),
+    };
+    let updated = script.create_updated_cluster([
+        AdminAction::SetNodeKey { node, public_key },
+        AdminAction::RevokeNodeKey { node, revocation },
+    ]);
+    for confirmed_keys in [None, Some(Arc::new(updated.committee().clone()))] {
+        let mut peers = Peers::start(&script, 40);
+        peers.report.confirmed_keys = confirmed_keys;
+        let disk = SimulatedDisk::default();
+        assert!(!peers.fetch_snapshot(&disk, &pass_response).unwrap());
+        assert_eq!(peers.served_page_count, 0);
+    }
+}
+
+#[test]
+fn one_peer_can_neither_cause_a_snapshot_nor_pause_the_catch_up() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    let mut peers = Peers::start(&script, 40);
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut fetcher = SnapshotFetcher::new(reader, NODE, 4 << 30);
+    let inflate_estimate = |peer, mut response| {
+        if let (FIRST_PEER, StateResponse::Estimate(estimate)) = (peer, &mut response) {
+            estimate.missing_log_bytes = u64::MAX;
+        }
+        Some(response)
+    };
+    assert!(fetcher.should_pause_catch_up(peers.now));
+    assert!(
+        !peers
+            .serve_fetcher(&mut fetcher, 1, &inflate_estimate)
+            .unwrap()
+    );
+    assert!(!fetcher.should_pause_catch_up(peers.now));
+    assert!(
+        !peers
+            .serve_fetcher(&mut fetcher, 30, &inflate_estimate)
+            .unwrap()
+    );
+
+    peers.report.is_next_block_unavailable = true;
+    assert!(
+        peers
+            .serve_fetcher(&mut fetcher, 15, &pass_response)
+            .unwrap()
+    );
+}
+
+#[test]
+fn snapshot_whose_pages_have_expired_is_replaced_by_a_later_one() {
+    let (script, disk) = (Script::generate_undated(90, 8), SimulatedDisk::default());
+    let mut peers = Peers::start(&script, 40);
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut fetcher = SnapshotFetcher::new(reader, NODE, 0);
+    let drop_pages = |_, it| (!matches!(it, StateResponse::Pages { .. })).then_some(it);
+    assert!(!peers.serve_fetcher(&mut fetcher, 8, &drop_pages).unwrap());
+    assert!(fetcher.count_missing_bytes() > 0);
+    peers.advance(80);
+    // The server drops its offer of the earlier snapshot, as for a height that has grown old.
+    peers.server = StateServer::new(peers.store.reader.clone());
+    assert!(
+        peers
+            .serve_fetcher(&mut fetcher, 60, &pass_response)
+            .unwrap()
+    );
+    drop(fetcher);
+    check_installation(&script, &disk, 80);
+}
+
+#[test]
+fn power_loss_at_any_step_of_the_fetch_or_the_installation_loses_nothing() {
+    let script = create_script();
+    let mut peers = Peers::start(&script, 40);
+    for height in [0, 12] {
+        for operation_count in 0.. {
+            let disk = SimulatedDisk::default();
+            if height > 0 {
+                script.write_certified_blocks(&disk, height);
+            }
+            let journal_records = script.open_store(&disk).unwrap().recovered.journal_records;
+            disk.schedule_failure(operation_count);
+            let result = peers.fetch_snapshot(&disk, &pass_response);
+            let has_failed = result.and_then(|_| script.open_store(&disk)).is_err();
+            disk.clear_failure();
+            disk.lose_power(&mut Random::new(operation_count));
+
+            let store = script.open_store(&disk).unwrap();
+            assert_eq!(store.recovered.journal_records, journal_records);
+            assert!(!store.recovered.is_damaged);
+            let recovered_height = store.reader.get_last_height();
+            drop(store);
+            if recovered_height != 40 {
+                assert_eq!(recovered_height, height);
+                assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
+            }
+            check_installation(&script, &disk, 40);
+            if !has_failed {
+                assert!(operation_count > 50);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_between_the_fetch_and_the_start_costs_only_the_damaged_file() {
+    let script = create_script();
+    let mut peers = Peers::start(&script, 40);
+    for suffix in ["snapshot-checkpoint", ".pages"] {
+        let disk = SimulatedDisk::default();
+        assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
+        flip_bit(&disk, &list_files(&disk, suffix)[0], 100);
+        assert_eq!(
+            script.open_store(&disk).unwrap().executor.ledger().height(),
+            0
+        );
+        peers.served_page_count = 0;
+        assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
+        assert_eq!(peers.served_page_count == 0, suffix != ".pages");
+        check_installation(&script, &disk, 40);
+    }
+}
+
+#[test]
+fn snapshot_that_does_not_fit_is_not_fetched_and_the_catch_up_goes_on() {
+    let script = create_script();
+    let mut peers = Peers::start(&script, 40);
+    let disk = Arc::new(FaultyDisk::new(SimulatedDisk::default()));
+    let store = Store::open(disk.clone(), &script.cluster.file, create_options()).unwrap();
+    disk.set_available_percent(0);
+    let mut fetcher = SnapshotFetcher::new(store.reader, NODE, 0);
+    let result = peers.serve_fetcher(&mut fetcher, 15, &pass_response);
+    assert!(
+        matches!(result, Err(StorageError::NoSpace { .. })),
+        "{result:?}"
+    );
+    assert_eq!(peers.served_page_count, 0);
+    assert!(!fetcher.should_pause_catch_up(peers.now));
+}
+
+/// T1
+#[test]
+fn snapshot_that_comes_with_a_copied_directory_is_not_installed() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 12);
+    let fetched_disk = SimulatedDisk::default();
+    assert!(
+        Peers::start(&script, 40)
+            .fetch_snapshot(&fetched_disk, &pass_response)
+            .unwrap()
+    );
+    let copy = SimulatedDisk::default();
+    copy.set_creation_id(Some(1));
+    let options = BackupOptions::default();
+    create_backup(
+        Arc::new(disk),
+        Arc::new(copy.clone()),
+        &script.cluster.file,
+        &options,
+    )
+    .unwrap();
+    copy.set_creation_id(Some(7));
+    for name in list_files(&fetched_disk, "") {
+        if name.starts_with("snapshot-") {
+            let file = copy.create_file(&name).unwrap();
+            file.write_at(0, &read_file(&fetched_disk, &name)).unwrap();
+        }
+    }
+    assert_eq!(
+        script.open_store(&copy).unwrap().executor.ledger().height(),
+        12
+    );
+}

@@ -1,0 +1,78 @@
+//! The messages by which a node fetches state from its peers: a snapshot, or pages for a repair.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::block::BlockCertificate;
+use crate::committee::Committee;
+use crate::ids::Height;
+use crate::page_range::{PageList, PageRange};
+use crate::proposal::SignedProposal;
+
+/// The size of each part of an encoded ledger but the last.
+pub const LEDGER_CHUNK_BYTES: u64 = 1 << 20;
+
+/// The requests that a node queues for one peer, and the responses. It drops further ones.
+pub const MAX_QUEUED_STATE_MESSAGE_COUNT: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StateRequest {
+    /// Asks how far a log that ends at `last_height` is behind.
+    Estimate {
+        last_height: Height,
+    },
+    /// Asks for a snapshot at `min_height` or later. A peer without one does not respond.
+    Offer {
+        min_height: Height,
+    },
+    /// A part of the encoded ledger of the receiver's last offer to the sender.
+    Ledger {
+        height: Height,
+        chunk_index: u64,
+    },
+    Pages(PageRange),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum StateResponse {
+    Estimate(LagEstimate),
+    Offer(SnapshotOffer),
+    /// `bytes` is empty if the sender no longer holds that offer.
+    Ledger {
+        height: Height,
+        chunk_index: u64,
+        bytes: Vec<u8>,
+    },
+    Pages {
+        range: PageRange,
+        pages: PageList,
+    },
+}
+
+/// What the two ways to catch up would fetch. It is the sender's claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LagEstimate {
+    pub missing_log_bytes: u64,
+    pub snapshot_bytes: u64,
+}
+
+/// The certified block after which the sender holds the state.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotOffer {
+    pub proposal: Arc<SignedProposal>,
+    pub certificate: Arc<BlockCertificate>,
+    /// The size of the encoded ledger. No signature covers it.
+    pub ledger_bytes: u64,
+}
+
+/// What the core knows while it needs ranges of blocks.
+#[derive(Clone, Debug)]
+pub struct LagReport {
+    /// The block height that f+1 peers claim.
+    pub target_height: Height,
+    /// Set if the peers have pruned or lost the next block.
+    pub is_next_block_unavailable: bool,
+    /// The nodes' keys, or `None` unless 2f peers confirm that none has been replaced or revoked since (T2).
+    pub confirmed_keys: Option<Arc<Committee>>,
+}
