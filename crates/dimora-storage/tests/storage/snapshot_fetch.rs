@@ -24,6 +24,15 @@ fn pass_response(_: NodeId, response: StateResponse) -> Option<StateResponse> {
     Some(response)
 }
 
+/// Its memtable holds all ids, so that a start does not write every shard of an index.
+fn open_store(script: &Script, disk: &SimulatedDisk) -> Result<Store, StorageError> {
+    let options = StoreOptions {
+        id_memtable_record_count: 10_000,
+        ..create_options()
+    };
+    Store::open(Arc::new(disk.clone()), &script.cluster.file, options)
+}
+
 /// Three peers with equal stores.
 struct Peers<'a> {
     script: &'a Script,
@@ -93,7 +102,7 @@ impl<'a> Peers<'a> {
         disk: &SimulatedDisk,
         filter: Filter,
     ) -> Result<bool, StorageError> {
-        let store = self.script.open_store(disk)?;
+        let store = open_store(self.script, disk)?;
         self.serve_fetcher(&mut SnapshotFetcher::new(store.reader, NODE, 0), 15, filter)
     }
 }
@@ -105,7 +114,7 @@ fn create_script() -> Script {
 
 /// Requires the state at `height`, the right results of the later blocks, and then the whole history.
 fn check_installation(script: &Script, disk: &SimulatedDisk, height: Height) {
-    let mut store = script.open_store(disk).unwrap();
+    let mut store = open_store(script, disk).unwrap();
     assert_eq!(store.executor.ledger().height(), height);
     assert_eq!(store.reader.get_last_height(), height);
     assert!(store.reader.is_history_incomplete() || store.reader.get_first_height() > height);
@@ -362,14 +371,14 @@ fn power_loss_at_any_step_of_the_fetch_or_the_installation_loses_nothing() {
             if height > 0 {
                 script.write_certified_blocks(&disk, height);
             }
-            let journal_records = script.open_store(&disk).unwrap().recovered.journal_records;
+            let journal_records = open_store(&script, &disk).unwrap().recovered.journal_records;
             disk.schedule_failure(operation_count);
             let result = peers.fetch_snapshot(&disk, &pass_response);
-            let has_failed = result.and_then(|_| script.open_store(&disk)).is_err();
+            let has_failed = result.and_then(|_| open_store(&script, &disk)).is_err();
             disk.clear_failure();
             disk.lose_power(&mut Random::new(operation_count));
 
-            let store = script.open_store(&disk).unwrap();
+            let store = open_store(&script, &disk).unwrap();
             assert_eq!(store.recovered.journal_records, journal_records);
             assert!(!store.recovered.is_damaged);
             let recovered_height = store.reader.get_last_height();

@@ -47,6 +47,7 @@ mod retention;
 mod reused_ids;
 mod secrets;
 mod similar_ids;
+mod snapshot_join;
 mod statement_periods;
 mod statements;
 mod status_page;

@@ -8,7 +8,7 @@ use crate::fixture::{Fixture, wait_until};
 /// Asks for the deletion of every block before the checkpoint, in segments of a few blocks.
 const PRUNING_TABLE: &str = "\n[storage]\nprune = true\nlocal_log_mib = 0\nsegment_kib = 4\ncheckpoint_operation_count = 2\n";
 
-fn start_pruning_cluster() -> Fixture {
+pub fn start_pruning_cluster() -> Fixture {
     let fixture = Fixture::start_cluster(4);
     fixture.run("local stop --dir .").expect_code(0);
     for node in 0..4 {
@@ -20,13 +20,13 @@ fn start_pruning_cluster() -> Fixture {
 }
 
 /// Returns the height of the payment's block.
-fn send_payment(fixture: &Fixture) -> u64 {
+pub fn send_payment(fixture: &Fixture) -> u64 {
     let run = fixture.run_as_bank(1, "transfer send --to bank-2 --amount 1 --timeout 60s");
     run.expect_json(0)["height"].as_u64().unwrap()
 }
 
 /// Returns the first height of the node's oldest segment.
-fn get_oldest_height(fixture: &Fixture, node: u8) -> u64 {
+pub fn get_oldest_height(fixture: &Fixture, node: u8) -> u64 {
     let directory = fixture.get_path(&format!("node-{node}/data"));
     let names = (directory.read_dir().unwrap()).map(|entry| entry.unwrap().file_name());
     let heights = names.filter_map(|name| {
@@ -36,7 +36,7 @@ fn get_oldest_height(fixture: &Fixture, node: u8) -> u64 {
     heights.min().unwrap()
 }
 
-fn wait_until_pruned(fixture: &Fixture, node: u8, height: u64) {
+pub fn wait_until_pruned(fixture: &Fixture, node: u8, height: u64) {
     wait_until(&format!("node {node} has deleted block {height}"), || {
         send_payment(fixture);
         get_oldest_height(fixture, node) > height

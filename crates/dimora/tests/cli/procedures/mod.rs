@@ -171,23 +171,10 @@ fn move_node(site: &mut Site, node: usize) {
     const MOVE: &str = "Move to a new machine";
     let (old_machine, new_machine) = (&site.owners[node], site.install_node_machine(5));
     site.runner.run_block(old_machine, MOVE, 0);
-    let files = old_machine
-        .run("ls /var/lib/dimora/data")
-        .expect_code(0)
-        .stdout;
-    assert!(
-        !files.contains("backup-"),
-        "a snapshot counts as a backup: {files}"
-    );
     site.set_node_address(node, 5);
     site.set_node_key(node, &new_machine, "/var/lib/dimora/node.key.pub");
     site.ann
         .send_file("cluster.toml", &new_machine, "cluster.toml");
-    old_machine.send_file(
-        "/srv/dimora-backup/snapshot",
-        &new_machine,
-        "/var/lib/dimora/snapshot",
-    );
     site.runner.run_block(&new_machine, MOVE, 1);
     site.owners[node] = new_machine;
     configure_pruning(site, node);

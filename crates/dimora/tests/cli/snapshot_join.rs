@@ -1,0 +1,96 @@
+//! A node process fetches a snapshot from its peers, and installs it without an operator.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::admin::{CLUSTER, execute_command};
+use crate::fixture::{Fixture, format_id, wait_until};
+use crate::lost_directories::start_nodes;
+use crate::retention::{get_oldest_height, send_payment, start_pruning_cluster, wait_until_pruned};
+
+/// Its id has no date, so only the permanent log keeps it from being paid twice.
+fn send_known_payment(fixture: &Fixture) -> serde_json::Value {
+    let id = format_id(1);
+    let command = format!("transfer send --to bank-3 --amount 7 --id {id} --timeout 60s");
+    fixture.run_as_bank(1, &command).expect_json(0)
+}
+
+fn get_node_status(fixture: &Fixture, node: usize) -> serde_json::Value {
+    fixture.get_status()["nodes"][node].clone()
+}
+
+fn stop_node(fixture: &Fixture, node: usize) {
+    fixture.signal_node(node as u64, Signal::KILL);
+    wait_until("the node is down", || {
+        get_node_status(fixture, node)["role"] != "voting"
+    });
+}
+
+/// Requires that node 3 votes and has executed a new block.
+fn wait_until_joined(fixture: &Fixture) {
+    let height = send_payment(fixture);
+    wait_until("node 3 has joined", || {
+        let status = get_node_status(fixture, 3);
+        status["role"] == "voting" && status["block_height"].as_u64() >= Some(height)
+    });
+}
+
+/// With node 0 down, every quorum needs node 3, which would halt on a wrong state.
+fn check_quorum_with_node(fixture: &Fixture) {
+    stop_node(fixture, 0);
+    send_known_payment(fixture);
+    assert_eq!(fixture.get_balance(3), "1000007.00");
+    wait_until_joined(fixture);
+}
+
+#[test]
+fn empty_node_joins_by_a_snapshot_and_then_regains_the_history() {
+    let fixture = Fixture::start_cluster(4);
+    send_known_payment(&fixture);
+    let mut height = 0;
+    while height < 100 {
+        height = send_payment(&fixture);
+    }
+    stop_node(&fixture, 3);
+    fs::remove_dir_all(fixture.get_path("node-3/data")).unwrap();
+    let config = fixture.read_file("node-3/node.toml");
+    fixture.write_file("node-3/node.toml", &format!("snapshot_lag_mib = 1\n{config}"));
+
+    // The first process is killed as soon as it has a part of the snapshot, or has installed it.
+    let process = start_nodes(&fixture, [3]);
+    wait_until("node 3 has fetched a snapshot", || {
+        let entries = fs::read_dir(fixture.get_path("node-3/data")).into_iter().flatten();
+        let mut names = entries.flatten().map(|entry| entry.file_name());
+        names.any(|name| name.to_string_lossy().contains("checkpoint"))
+    });
+    drop(process);
+    let _process = start_nodes(&fixture, [3]);
+    wait_until_joined(&fixture);
+    (fixture.run(&format!("status --wait 60s --history {CLUSTER}"))).expect_code(0);
+    assert_eq!(get_oldest_height(&fixture, 3), 1);
+    let names = fs::read_dir(fixture.get_path("node-3/data")).unwrap().flatten();
+    let segments = names.filter(|it| it.file_name().to_string_lossy().ends_with(".log"));
+    assert!(segments.count() > 1, "the node has executed every block instead");
+    check_quorum_with_node(&fixture);
+    (fixture.run(&format!("verify ledger node-3/data {CLUSTER}"))).expect_code(0);
+}
+
+#[test]
+fn node_whose_peers_have_pruned_its_next_block_joins_with_its_journal() {
+    let fixture = start_pruning_cluster();
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
+    wait_until_joined(&fixture);
+    stop_node(&fixture, 3);
+    let height = send_known_payment(&fixture)["height"].as_u64().unwrap();
+    // Fewer blocks would come from the peers' memory.
+    (0..3).for_each(|node| wait_until_pruned(&fixture, node, height + 250));
+
+    let _process = start_nodes(&fixture, [3]);
+    wait_until_joined(&fixture);
+    check_quorum_with_node(&fixture);
+    wait_until_pruned(&fixture, 3, height);
+    wait_until("the gap in the log is gone", || {
+        !(fixture.get_status()["problems"].to_string()).contains("damaged_log")
+    });
+}
