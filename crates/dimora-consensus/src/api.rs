@@ -119,7 +119,8 @@ pub enum Effect {
     /// Read the block at the height of this committed tip, and pass [`Input::BlockMismatch`] if it is
     /// another one. The core repeats this while it matters, so a failed read needs no answer.
     CompareBlock(Tip),
-    /// Repeated every second while the node needs ranges of blocks. The driver may fetch a snapshot instead.
+    /// Repeated every second while the node needs ranges of blocks, or its next block is unavailable. The driver may
+    /// fetch a snapshot instead.
     ReportLag(LagReport),
     Event(Event),
     /// A local invariant is broken. The core emits nothing more, and the node must stop.

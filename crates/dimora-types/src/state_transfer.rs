@@ -66,7 +66,7 @@ pub struct SnapshotOffer {
     pub ledger_bytes: u64,
 }
 
-/// What the core knows while it needs ranges of blocks.
+/// What the core knows while it is behind.
 #[derive(Clone, Debug)]
 pub struct LagReport {
     /// The block height that f+1 peers claim.

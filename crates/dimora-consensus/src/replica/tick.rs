@@ -87,13 +87,15 @@ impl Replica {
     }
 
     fn report_lag(&mut self) {
-        if let Some(target_height) = self.synchronizer.block_sync().get_range_target()
-            && self.poll_timer(Timer::LagReport)
-        {
+        let block_sync = self.synchronizer.block_sync();
+        let target_height = block_sync.target_height();
+        let is_next_block_unavailable = self.diagnosis.is_block_unavailable();
+        let is_behind = block_sync.needs_ranges() || is_next_block_unavailable;
+        if is_behind && self.poll_timer(Timer::LagReport) {
             let are_keys_confirmed = self.peers.key_lease().confirms_all_changes();
             self.outbox.push_effect(Effect::ReportLag(LagReport {
                 target_height,
-                is_next_block_unavailable: self.diagnosis.is_block_unavailable(),
+                is_next_block_unavailable,
                 confirmed_keys: are_keys_confirmed.then(|| self.env.committee.clone()),
             }));
         }

@@ -371,7 +371,10 @@ fn power_loss_at_any_step_of_the_fetch_or_the_installation_loses_nothing() {
             if height > 0 {
                 script.write_certified_blocks(&disk, height);
             }
-            let journal_records = open_store(&script, &disk).unwrap().recovered.journal_records;
+            let journal_records = open_store(&script, &disk)
+                .unwrap()
+                .recovered
+                .journal_records;
             disk.schedule_failure(operation_count);
             let result = peers.fetch_snapshot(&disk, &pass_response);
             let has_failed = result.and_then(|_| open_store(&script, &disk)).is_err();

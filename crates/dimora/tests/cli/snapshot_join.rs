@@ -55,12 +55,17 @@ fn empty_node_joins_by_a_snapshot_and_then_regains_the_history() {
     stop_node(&fixture, 3);
     fs::remove_dir_all(fixture.get_path("node-3/data")).unwrap();
     let config = fixture.read_file("node-3/node.toml");
-    fixture.write_file("node-3/node.toml", &format!("snapshot_lag_mib = 1\n{config}"));
+    fixture.write_file(
+        "node-3/node.toml",
+        &format!("snapshot_lag_mib = 1\n{config}"),
+    );
 
     // The first process is killed as soon as it has a part of the snapshot, or has installed it.
     let process = start_nodes(&fixture, [3]);
     wait_until("node 3 has fetched a snapshot", || {
-        let entries = fs::read_dir(fixture.get_path("node-3/data")).into_iter().flatten();
+        let entries = fs::read_dir(fixture.get_path("node-3/data"))
+            .into_iter()
+            .flatten();
         let mut names = entries.flatten().map(|entry| entry.file_name());
         names.any(|name| name.to_string_lossy().contains("checkpoint"))
     });
@@ -69,9 +74,14 @@ fn empty_node_joins_by_a_snapshot_and_then_regains_the_history() {
     wait_until_joined(&fixture);
     (fixture.run(&format!("status --wait 60s --history {CLUSTER}"))).expect_code(0);
     assert_eq!(get_oldest_height(&fixture, 3), 1);
-    let names = fs::read_dir(fixture.get_path("node-3/data")).unwrap().flatten();
+    let names = fs::read_dir(fixture.get_path("node-3/data"))
+        .unwrap()
+        .flatten();
     let segments = names.filter(|it| it.file_name().to_string_lossy().ends_with(".log"));
-    assert!(segments.count() > 1, "the node has executed every block instead");
+    assert!(
+        segments.count() > 1,
+        "the node has executed every block instead"
+    );
     check_quorum_with_node(&fixture);
     (fixture.run(&format!("verify ledger node-3/data {CLUSTER}"))).expect_code(0);
 }
@@ -83,12 +93,17 @@ fn node_whose_peers_have_pruned_its_next_block_joins_with_its_journal() {
     wait_until_joined(&fixture);
     stop_node(&fixture, 3);
     let height = send_known_payment(&fixture)["height"].as_u64().unwrap();
-    // Fewer blocks would come from the peers' memory.
-    (0..3).for_each(|node| wait_until_pruned(&fixture, node, height + 250));
-
-    let _process = start_nodes(&fixture, [3]);
+    (0..3).for_each(|node| wait_until_pruned(&fixture, node, height));
+    // The peers' memory would still hold the blocks.
+    fixture.run("local stop --dir .").expect_code(0);
+    fixture.run("local start --dir .").expect_code(0);
     wait_until_joined(&fixture);
     check_quorum_with_node(&fixture);
+    assert!(
+        fixture
+            .read_file("node-3/node.log")
+            .contains("installing the fetched snapshot")
+    );
     wait_until_pruned(&fixture, 3, height);
     wait_until("the gap in the log is gone", || {
         !(fixture.get_status()["problems"].to_string()).contains("damaged_log")

@@ -88,9 +88,12 @@ impl BlockSync {
         self.is_rejoining && self.needs_ranges
     }
 
-    /// Returns the block height that f+1 peers claim, if the node needs ranges to reach it.
-    pub fn get_range_target(&self) -> Option<Height> {
-        self.needs_ranges.then_some(self.target_height)
+    pub fn target_height(&self) -> Height {
+        self.target_height
+    }
+
+    pub fn needs_ranges(&self) -> bool {
+        self.needs_ranges
     }
 
     pub(super) fn set_paused(&mut self, is_paused: bool) {

@@ -1,6 +1,6 @@
 //! Counts the timeouts of the next block, and whether any of its data arrives between them.
 
-use dimora_types::{Height, Tip};
+use dimora_types::{Height, NodeId, Tip};
 
 use crate::local_state::LocalState;
 
@@ -9,7 +9,7 @@ use crate::local_state::LocalState;
 struct FetchPosition {
     block_height: Height,
     missing_proposal: Option<Tip>,
-    /// How far each lane has no gap.
+    /// How far each lane has no gap, up to the lowest committed cut. Live batches extend a lane without one.
     complete_heights: Vec<Height>,
 }
 
@@ -42,11 +42,16 @@ impl Stall {
     }
 
     pub fn record_timeout(&mut self, local: LocalState) {
-        let stores = local.lanes.iter().map(|lane| lane.store());
+        let find_complete_height = |owner: NodeId| {
+            let height = local.lanes[owner.index()].store().find_complete_height();
+            let lowest_tip = local.delivery().list_committed_tips(owner).next();
+            lowest_tip.map_or(height, |tip| tip.height.min(height))
+        };
+        let owners = local.env.committee.nodes();
         let position = FetchPosition {
             block_height: local.delivery().height(),
             missing_proposal: local.delivery().find_missing_ancestor(),
-            complete_heights: stores.map(|store| store.find_complete_height()).collect(),
+            complete_heights: owners.map(find_complete_height).collect(),
         };
         if position != self.last_position {
             self.last_position = position;
