@@ -41,9 +41,9 @@ const MAX_EXECUTION_DELAY_MS: usize = 100;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BankLimits {
-    /// Signed requests that carry transfers, whatever their number of transfers.
+    /// Signed requests that carry transfers or decisions on two-phase transfers, however many.
     pub writes_per_s: NonZeroU32,
-    /// Signed requests without transfers, most of which are ordered reads.
+    /// Other signed requests, most of which are ordered reads.
     pub reads_per_s: NonZeroU32,
     /// Unordered queries: status, history pages and evidence.
     pub queries_per_s: NonZeroU32,

@@ -126,7 +126,7 @@ impl Member {
         now: Instant,
     ) -> Result<(), Refusal> {
         let is_suspect = self.is_suspect(now);
-        let rate = if request.transfer_count() > 0 {
+        let rate = if request.item_count() > 0 {
             &mut self.writes
         } else {
             &mut self.reads

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    ActionBatch, AdminAction, BankId, Digest, Operation, Query, Refusal, Role, SecretKey,
-    SignedRequest, Submitter,
+    ActionBatch, AdminAction, BankId, Decision, Digest, Operation, Query, Refusal, Resolution,
+    Role, SecretKey, SignedRequest, Submitter, Timestamp, TransferKey,
 };
 
 use super::fixture::{Event, Fixture, create_origin, expect_refusal, get_bank_key};
@@ -34,6 +34,30 @@ fn request_on_another_keys_connection_is_refused_and_costs_its_bank_nothing() {
     );
     assert_eq!(fixture.submit_request(&request), Ok(()));
     assert_eq!(fixture.take_events(), [Event::Verify(request.digest())]);
+}
+
+#[test]
+fn decisions_count_as_writes_and_not_as_reads() {
+    let bank_limits = BankLimits {
+        writes_per_s: NonZeroU32::new(10).unwrap(),
+        reads_per_s: NonZeroU32::new(2).unwrap(),
+        ..BankLimits::default()
+    };
+    let mut fixture = Fixture::with_limits(bank_limits, 1 << 20);
+    let admitted = (0..20u128).filter(|id| {
+        let resolution = Resolution {
+            key: TransferKey {
+                payer: BankId(2),
+                id: (*id).into(),
+            },
+            decision: Decision::Accept,
+            created_at: Timestamp(0),
+        };
+        let operation = Operation::Resolve(vec![resolution]);
+        let request = (fixture.cluster).sign_request(Submitter::Bank(BankId(1)), &operation);
+        fixture.submit_request(&request).is_ok()
+    });
+    assert_eq!(admitted.count(), 10);
 }
 
 #[test]
