@@ -1,8 +1,10 @@
 //! The result of one block: its header, and the proof of each request's outcome.
 
+use commonware_cryptography::{Hasher as _, Sha256};
+use commonware_parallel::Sequential;
 use dimora_types::{
     Block, BlockHeader, Digest, MerkleTree, NodeId, Outcome, OutcomeProof, Submitter, Timestamp,
-    hash_outcome,
+    hash_outcomes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,18 +39,18 @@ impl ExecutedBlock {
                 .map(|request| (request, batch.lane()))
         });
         let mut results = Vec::with_capacity(outcomes.len());
-        let mut leaves = Vec::with_capacity(outcomes.len());
-        for ((request, lane), outcome) in requests.zip(outcomes) {
-            let request_digest = request.digest();
-            leaves.push(hash_outcome(&request_digest, lane, &outcome));
-            results.push(RequestOutcome {
-                request_digest,
-                submitter: request.submitter(),
-                lane,
-                outcome,
-            });
-        }
-        let tree = MerkleTree::build(leaves);
+        results.extend(
+            requests
+                .zip(outcomes)
+                .map(|((request, lane), outcome)| RequestOutcome {
+                    request_digest: request.digest(),
+                    submitter: request.submitter(),
+                    lane,
+                    outcome,
+                }),
+        );
+        let contents = (results.iter()).map(|it| (&it.request_digest, it.lane, &it.outcome));
+        let tree = MerkleTree::build_with(hash_outcomes(contents, hash_many), hash_many);
         let header = BlockHeader {
             height: block.height(),
             time,
@@ -77,5 +79,38 @@ impl ExecutedBlock {
             outcome,
             path: self.tree.get_path(index)?,
         })
+    }
+}
+
+/// With AVX-512, it hashes 16 consecutive inputs of one length at once.
+fn hash_many(inputs: &[&[u8]]) -> Vec<Digest> {
+    let digests = Sha256::hash_many(inputs, &Sequential);
+    digests.into_iter().map(|digest| Digest(digest.0)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_types::{TransferResult, TransferStatus, hash_outcome, hash_value};
+
+    use super::*;
+
+    #[test]
+    fn the_tree_is_the_one_that_a_bank_computes_hash_by_hash() {
+        let settled = TransferResult::new(TransferStatus::Settled, 7);
+        for count in [0, 1, 2, 7, 16, 17, 129, 700] {
+            // Runs of outcomes of one length, of which some fill the SIMD lanes and some do not.
+            let build_outcome = |index: usize| Outcome::Transfers(vec![settled; index.isqrt()]);
+            let outcomes =
+                (0..count).map(|index| (hash_value("test", &index), build_outcome(index)));
+            let outcomes: Vec<_> = outcomes.collect();
+            let contents = (outcomes.iter()).map(|(digest, outcome)| (digest, NodeId(3), outcome));
+            let expected: Vec<_> = (contents.clone())
+                .map(|(digest, lane, outcome)| hash_outcome(digest, lane, outcome))
+                .collect();
+            let leaves = hash_outcomes(contents, hash_many);
+            assert_eq!(leaves, expected);
+            let root = MerkleTree::build_with(leaves, hash_many).root();
+            assert_eq!(root, MerkleTree::build(expected).root(), "{count} leaves");
+        }
     }
 }

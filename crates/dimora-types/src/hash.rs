@@ -115,6 +115,37 @@ pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -
     Hasher::new(domain).add(value).finish()
 }
 
+/// Returns the SHA-256 digest of each input. It may hash several at once with SIMD.
+pub type HashMany = fn(&[&[u8]]) -> Vec<Digest>;
+
+/// Returns [`hash_value`] of each of `values`.
+#[inline(always)]
+pub(crate) fn hash_values<T: BorshSerialize>(
+    domain: &'static str,
+    mut values: impl Iterator<Item = T>,
+    hash_many: HashMany,
+) -> Vec<Digest> {
+    /// The inputs of one call stay in the first-level cache.
+    const GROUP_SIZE: usize = 128;
+    let mut digests = Vec::with_capacity(values.size_hint().0);
+    let (mut bytes, mut ranges) = (Vec::new(), Vec::new());
+    loop {
+        bytes.clear();
+        for value in values.by_ref().take(GROUP_SIZE) {
+            let start = bytes.len();
+            bytes.push(domain.len() as u8);
+            bytes.extend_from_slice(domain.as_bytes());
+            (value.serialize(&mut bytes)).expect("writing to a Vec cannot fail");
+            ranges.push(start..bytes.len());
+        }
+        if ranges.is_empty() {
+            return digests;
+        }
+        let inputs: Vec<_> = ranges.drain(..).map(|range| &bytes[range]).collect();
+        digests.extend(hash_many(&inputs));
+    }
+}
+
 /// An element of a hash chain. It stands for that element and all of its ancestors.
 #[derive(
     Clone,

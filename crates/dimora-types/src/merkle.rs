@@ -9,10 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_list;
-use crate::hash::{Digest, hash_short_input};
+use crate::hash::{Digest, HashMany, hash_short_input, hash_values};
 
 /// One level per bit of [`MerklePath::index`].
 pub const MAX_MERKLE_DEPTH: usize = u32::BITS as usize;
+
+const NODE_DOMAIN: &str = "dimora/merkle/1";
 
 #[derive(Clone, Debug)]
 pub struct MerkleTree {
@@ -22,13 +24,22 @@ pub struct MerkleTree {
 
 impl MerkleTree {
     pub fn build(leaves: Vec<Digest>) -> Self {
+        Self::from_leaves(leaves, |level| {
+            (list_pairs(level).map(|(left, right)| hash_children(left, right))).collect()
+        })
+    }
+
+    /// Returns the tree of [`Self::build`].
+    pub fn build_with(leaves: Vec<Digest>, hash_many: HashMany) -> Self {
+        Self::from_leaves(leaves, |level| {
+            hash_values(NODE_DOMAIN, list_pairs(level), hash_many)
+        })
+    }
+
+    fn from_leaves(leaves: Vec<Digest>, hash_level: impl Fn(&[Digest]) -> Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parents = level
-                .chunks(2)
-                .map(|pair| hash_children(&pair[0], pair.get(1).unwrap_or(&Digest::default())))
-                .collect();
-            levels.push(parents);
+            levels.push(hash_level(level));
         }
         Self { levels }
     }
@@ -105,8 +116,12 @@ fn count_bits(value: u32) -> usize {
     (u32::BITS - value.leading_zeros()) as usize
 }
 
+fn list_pairs(level: &[Digest]) -> impl Iterator<Item = (&Digest, &Digest)> {
+    (level.chunks(2)).map(|pair| (&pair[0], pair.get(1).unwrap_or(&Digest([0; 32]))))
+}
+
 fn hash_children(left: &Digest, right: &Digest) -> Digest {
-    hash_short_input("dimora/merkle/1", &[&left.0, &right.0])
+    hash_short_input(NODE_DOMAIN, &[&left.0, &right.0])
 }
 
 #[cfg(test)]

@@ -10,24 +10,35 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::block::{BlockCertificate, BlockCertificateError, BlockHeader};
 use crate::committee::Committee;
 use crate::encoding::encode;
-use crate::hash::{Digest, Hasher, hash_short_input};
+use crate::hash::{Digest, HashMany, Hasher, hash_short_input, hash_values};
 use crate::ids::{Height, NodeId, Timestamp};
 use crate::merkle::{MerklePath, find_invalid_path};
 use crate::outcome::Outcome;
+
+const OUTCOME_DOMAIN: &str = "dimora/outcome/1";
 
 /// Returns the Merkle leaf of one request. `lane` carried the request into the block, which tells
 /// the bank whether its entry node passed the request on.
 pub fn hash_outcome(request_digest: &Digest, lane: NodeId, outcome: &Outcome) -> Digest {
     // SHA-256 is much faster on one long input than on each field.
-    const DOMAIN: &str = "dimora/outcome/1";
     let content = (request_digest, lane, outcome);
     let mut buffer = [0; 128];
     let mut unused = &mut buffer[..];
     if content.serialize(&mut unused).is_err() {
-        return Hasher::new(DOMAIN).add_bytes(&encode(&content)).finish();
+        return Hasher::new(OUTCOME_DOMAIN)
+            .add_bytes(&encode(&content))
+            .finish();
     }
     let unused_length = unused.len();
-    hash_short_input(DOMAIN, &[&buffer[..buffer.len() - unused_length]])
+    hash_short_input(OUTCOME_DOMAIN, &[&buffer[..buffer.len() - unused_length]])
+}
+
+/// Returns [`hash_outcome`] of each request digest, lane and outcome.
+pub fn hash_outcomes<'a>(
+    outcomes: impl Iterator<Item = (&'a Digest, NodeId, &'a Outcome)>,
+    hash_many: HashMany,
+) -> Vec<Digest> {
+    hash_values(OUTCOME_DOMAIN, outcomes, hash_many)
 }
 
 /// One leaf of a block's outcome tree, and its path.
