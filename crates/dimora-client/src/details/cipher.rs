@@ -2,7 +2,8 @@
 //!
 //! The content key is a keyed hash of the payment and its content, so every attempt has the same
 //! body and hash, and nobody without the payer's secret can test a guess. A key encrypts only one
-//! plaintext, so the nonce is constant. The hash covers the key, so both parties read the same text.
+//! plaintext, so the nonce is constant. That holds for the key of a seal too, which derives from the hash.
+//! The hash covers the content key, so both parties read the same text.
 
 use std::sync::Arc;
 
@@ -12,19 +13,12 @@ use dimora_types::{
     Amount, BankId, Currency, DETAILS_PADDING_BYTES, DetailsKey, Digest, Hasher, Reference,
     SEAL_BYTES, SealedDetails, TransferId, encode,
 };
-use hpke::aead::ChaCha20Poly1305;
-use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256 as X25519;
-use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable as _};
 
+use super::key_exchange::{EncapsulatedKey, KeyExchanges, Seed, SharedSecret};
 use crate::error::ClientError;
 
-const HPKE_INFO: &[u8] = b"dimora/details-seal/1";
-const ENCAPSULATED_KEY_BYTES: usize = 32;
 /// The seals that one blocking thread makes or opens at a time.
 const TASK_ITEM_COUNT: usize = 64;
-
-pub(super) type Seed = [u8; 32];
 
 /// What is encrypted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,17 +47,8 @@ pub(super) enum Recipient {
     Payer = 1,
 }
 
-pub(super) type PrivateKey = <X25519 as Kem>::PrivateKey;
-
-pub(super) fn derive_private_key(seed: &Seed) -> PrivateKey {
-    X25519::derive_keypair(seed).0
-}
-
-pub(super) fn derive_public_key(seed: &Seed) -> [u8; 32] {
-    X25519::derive_keypair(seed).1.to_bytes().into()
-}
-
 pub(super) fn seal_details(
+    exchanges: &KeyExchanges,
     content_secret: &Seed,
     context: &PaymentContext,
     content: &DetailsContent,
@@ -78,13 +63,22 @@ pub(super) fn seal_details(
     let (cipher, nonce) = create_cipher(content_key).expect("SHA-256 gives a key of 32 bytes");
     (cipher.seal_in_place_append_tag(nonce, aead::Aad::from(&context), &mut body))
         .expect("the body is short");
+    let hash = hash_body(content_key, &body);
     // A payee whose key is invalid reads nothing, and must not stop the payer's other transfers.
     let seal_to = |key: Option<DetailsKey>| {
-        key.and_then(|key| seal_key(&key, content_key, &context))
-            .unwrap_or(vec![0; SEAL_BYTES])
+        let Some((encapsulated_key, secret)) =
+            key.and_then(|it| exchanges.encapsulate(&it.public_key))
+        else {
+            return vec![0; SEAL_BYTES];
+        };
+        let (cipher, nonce) = create_seal_cipher(&secret, &hash);
+        let mut sealed_key = content_key.to_vec();
+        (cipher.seal_in_place_append_tag(nonce, aead::Aad::from(&context), &mut sealed_key))
+            .expect("the key is short");
+        [encapsulated_key.as_slice(), &sealed_key].concat()
     };
     SealedDetails {
-        hash: hash_body(content_key, &body),
+        hash,
         payee_key_number: payee_key.map_or(0, |key| key.number),
         payer_key_number: payer_key.number,
         ciphertext: [seal_to(payee_key), seal_to(Some(payer_key)), body]
@@ -93,9 +87,10 @@ pub(super) fn seal_details(
     }
 }
 
-/// Returns `None` unless `ciphertext` is the content that `hash` covers, sealed to `key`.
+/// Returns `None` unless `ciphertext` is the content that `hash` covers, sealed to the key of `seed`.
 pub(super) fn open_details(
-    key: &PrivateKey,
+    exchanges: &KeyExchanges,
+    seed: &Seed,
     recipient: Recipient,
     context: &PaymentContext,
     hash: &Digest,
@@ -104,29 +99,27 @@ pub(super) fn open_details(
     let context = encode(context);
     let (seals, body) = ciphertext.split_at_checked(2 * SEAL_BYTES)?;
     let seal = &seals[recipient as usize * SEAL_BYTES..][..SEAL_BYTES];
-    let (encapsulated_key, sealed_key) = seal.split_at(ENCAPSULATED_KEY_BYTES);
-    let content_key = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519>(
-        &OpModeR::Base,
-        key,
-        &Deserializable::from_bytes(encapsulated_key).ok()?,
-        HPKE_INFO,
-        sealed_key,
-        &context,
-    );
+    let (encapsulated_key, sealed_key): (&EncapsulatedKey, _) = seal.split_first_chunk()?;
+    let (cipher, nonce) = create_seal_cipher(&exchanges.decapsulate(seed, encapsulated_key)?, hash);
+    let mut sealed_key = sealed_key.to_vec();
+    let content_key = cipher.open_in_place(nonce, aead::Aad::from(&context), &mut sealed_key);
     let content_key = content_key
         .ok()
         .filter(|key| hash_body(key, body) == *hash)?;
-    let (cipher, nonce) = create_cipher(&content_key)?;
+    let (cipher, nonce) = create_cipher(content_key)?;
     let mut body = body.to_vec();
     let plaintext = cipher.open_in_place(nonce, aead::Aad::from(&context), &mut body);
     DetailsContent::deserialize(&mut &*plaintext.ok()?).ok()
 }
 
-/// Runs `function` on blocking threads, since scalar multiplications would delay the client's tasks.
+/// Runs `function` on blocking threads if there are so many `inputs` that it would delay the client's tasks.
 pub(super) async fn map_in_parallel<Input: Send + 'static, Output: Send + 'static>(
     inputs: Vec<Input>,
     function: impl Fn(Input) -> Output + Send + Sync + 'static,
 ) -> Result<Vec<Output>, ClientError> {
+    if inputs.len() <= TASK_ITEM_COUNT {
+        return Ok(inputs.into_iter().map(function).collect());
+    }
     let function = Arc::new(function);
     let mut inputs = inputs.into_iter();
     let mut tasks = Vec::new();
@@ -142,16 +135,9 @@ pub(super) async fn map_in_parallel<Input: Send + 'static, Output: Send + 'stati
     Ok(chunks.into_iter().flatten().collect())
 }
 
-fn seal_key(key: &DetailsKey, content_key: &[u8], context: &[u8]) -> Option<Vec<u8>> {
-    let seal = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519>(
-        &OpModeS::Base,
-        &Deserializable::from_bytes(&key.public_key).ok()?,
-        HPKE_INFO,
-        content_key,
-        context,
-    );
-    let (encapsulated_key, sealed_key) = seal.ok()?;
-    Some([encapsulated_key.to_bytes().as_slice(), &sealed_key].concat())
+fn create_seal_cipher(secret: &SharedSecret, hash: &Digest) -> (aead::LessSafeKey, aead::Nonce) {
+    let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &hash.0);
+    create_cipher(key.as_ref()).expect("SHA-256 gives a key of 32 bytes")
 }
 
 fn create_cipher(content_key: &[u8]) -> Option<(aead::LessSafeKey, aead::Nonce)> {
@@ -172,6 +158,7 @@ mod tests {
     use dimora_types::{MAX_DETAILS_BYTES, decode};
 
     use super::*;
+    use crate::details::key_exchange::derive_public_key;
 
     const PAYER_SEED: Seed = [1; 32];
     const PAYEE_SEED: Seed = [2; 32];
@@ -196,7 +183,14 @@ mod tests {
             number: 1,
             public_key: derive_public_key(&seed),
         });
-        seal_details(&[secret; 32], &CONTEXT, content, Some(payee_key), payer_key)
+        seal_details(
+            &KeyExchanges::default(),
+            &[secret; 32],
+            &CONTEXT,
+            content,
+            Some(payee_key),
+            payer_key,
+        )
     }
 
     #[test]
@@ -205,7 +199,8 @@ mod tests {
         let sealed = seal_content(0, &content);
         let open = |seed, recipient, context: &_| {
             open_details(
-                &derive_private_key(&seed),
+                &KeyExchanges::default(),
+                &seed,
                 recipient,
                 context,
                 &sealed.hash,
@@ -240,11 +235,53 @@ mod tests {
     }
 
     #[test]
+    fn seals_of_one_exchange_have_distinct_keys_and_open_only_for_their_recipient() {
+        let (sender, reader) = (KeyExchanges::default(), KeyExchanges::default());
+        let key = DetailsKey {
+            number: 1,
+            public_key: derive_public_key(&PAYEE_SEED),
+        };
+        // The context is the same, as when a payer reuses an id.
+        let [(first_seal, first_key), (second_seal, second_key)] = [10, 11].map(|length| {
+            let content = build_content(length);
+            let sealed = seal_details(&sender, &[0; 32], &CONTEXT, &content, Some(key), key);
+            let open = |seed| {
+                open_details(
+                    &reader,
+                    seed,
+                    Recipient::Payee,
+                    &CONTEXT,
+                    &sealed.hash,
+                    &sealed.ciphertext,
+                )
+            };
+            assert_eq!(open(&PAYEE_SEED).as_ref(), Some(&content));
+            assert_eq!(open(&PAYER_SEED), None);
+            let hmac_key = hmac::Key::new(hmac::HMAC_SHA256, &[0; 32]);
+            (
+                sealed.ciphertext,
+                hmac::sign(&hmac_key, &encode(&(CONTEXT, content))),
+            )
+        });
+        assert_eq!(first_seal[..32], second_seal[..32]);
+        let extract_keystream = |seal: &[u8], content_key: &[u8]| -> Vec<u8> {
+            (seal[32..].iter().zip(content_key))
+                .map(|(left, right)| left ^ right)
+                .collect()
+        };
+        assert_ne!(
+            extract_keystream(&first_seal, first_key.as_ref()),
+            extract_keystream(&second_seal, second_key.as_ref())
+        );
+    }
+
+    #[test]
     fn other_body_or_truncated_ciphertext_is_not_opened() {
         let [first, second] = [10, 11].map(|length| seal_content(0, &build_content(length)));
         let open = |ciphertext| {
             open_details(
-                &derive_private_key(&PAYEE_SEED),
+                &KeyExchanges::default(),
+                &PAYEE_SEED,
                 Recipient::Payee,
                 &CONTEXT,
                 &first.hash,
@@ -280,6 +317,7 @@ mod tests {
                 public_key,
             });
         let sealed = seal_details(
+            &KeyExchanges::default(),
             &[0; 32],
             &CONTEXT,
             &build_content(1),
@@ -287,7 +325,8 @@ mod tests {
             payer_key,
         );
         let opened = open_details(
-            &derive_private_key(&PAYER_SEED),
+            &KeyExchanges::default(),
+            &PAYER_SEED,
             Recipient::Payer,
             &CONTEXT,
             &sealed.hash,

@@ -12,6 +12,7 @@ use dimora_types::{
 };
 use futures::{StreamExt as _, TryStreamExt as _};
 
+use super::key_exchange::KeyExchanges;
 use super::secret::{DetailsSecret, FIRST_KEY_NUMBER};
 use crate::client::Client;
 use crate::error::ClientError;
@@ -25,6 +26,7 @@ pub struct DetailsKeyring {
     pub(super) client: Client,
     /// The number of details in one query.
     pub(super) query_size: Arc<QuerySize>,
+    pub(super) exchanges: Arc<KeyExchanges>,
     secret_path: Arc<Path>,
     /// What a new secret file starts with.
     initial_secret: Arc<DetailsSecret>,
@@ -51,6 +53,7 @@ impl DetailsKeyring {
         Self {
             client,
             query_size: Arc::default(),
+            exchanges: Arc::default(),
             secret_path: secret_path.into(),
             initial_secret: Arc::new(signing_key.map(derive_secret).unwrap_or_default()),
             state: Arc::default(),

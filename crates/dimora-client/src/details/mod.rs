@@ -13,6 +13,7 @@
 //! ```
 
 mod cipher;
+mod key_exchange;
 mod keyring;
 mod payment;
 mod reader;

@@ -73,6 +73,7 @@ impl DetailsKeyring {
         let cluster_id = *self.client.cluster().cluster_id();
         let secret = self.get_secret();
         let content_secret = *secret.get_content_secret().expect("the key is set up");
+        let exchanges = self.exchanges.clone();
         let inputs = payments.iter().cloned().zip(payee_keys).collect();
         let transfers = map_in_parallel(inputs, move |(payment, payee_key): (Payment, _)| {
             let mut transfer = payment.transfer;
@@ -89,8 +90,14 @@ impl DetailsKeyring {
                     reference: std::mem::replace(&mut transfer.reference, Reference::EMPTY),
                     details: details.to_vec(),
                 };
-                let sealed =
-                    seal_details(&content_secret, &context, &content, payee_key, payer_key);
+                let sealed = seal_details(
+                    &exchanges,
+                    &content_secret,
+                    &context,
+                    &content,
+                    payee_key,
+                    payer_key,
+                );
                 transfer.details = Some(sealed.into());
             }
             transfer

@@ -133,11 +133,11 @@ impl DetailsKeyring {
     ) -> Result<Vec<Opened>, ClientError> {
         let bank = self.client.bank()?;
         let cluster_id = *self.client.cluster().cluster_id();
-        let keys = self.get_secret().derive_private_keys();
+        let (secret, exchanges) = (self.get_secret(), self.exchanges.clone());
         let open_item = move |(entry, fetched): (AccountEntry, Fetched)| {
             let sealed = fetched?;
-            let key = keys.get(&get_key_number(&entry, &sealed));
-            let key = key.ok_or(UnreadableDetails::KeyMissing)?;
+            let seed = secret.get_seed(get_key_number(&entry, &sealed));
+            let seed = seed.ok_or(UnreadableDetails::KeyMissing)?;
             let counterparty = entry.counterparty.unwrap_or(bank);
             let (payer, payee, recipient) = match entry.direction {
                 Direction::Debit => (bank, counterparty, Recipient::Payer),
@@ -152,8 +152,15 @@ impl DetailsKeyring {
                 currency: entry.currency,
             };
             let hash = entry.extras.details.ok_or(UnreadableDetails::Invalid)?.hash;
-            open_details(key, recipient, &context, &hash, &sealed.ciphertext)
-                .ok_or(UnreadableDetails::Invalid)
+            open_details(
+                &exchanges,
+                seed,
+                recipient,
+                &context,
+                &hash,
+                &sealed.ciphertext,
+            )
+            .ok_or(UnreadableDetails::Invalid)
         };
         map_in_parallel(items, open_item).await
     }

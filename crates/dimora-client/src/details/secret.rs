@@ -15,7 +15,7 @@ use std::path::Path;
 use aws_lc_rs::hmac;
 use dimora_types::{DetailsKey, Digest, SecretKey, encode};
 
-use super::cipher::{PrivateKey, Seed, derive_private_key, derive_public_key};
+use super::key_exchange::{Seed, derive_public_key};
 
 const FILE_HEADER: &str = "dimora-details-secret-1";
 const CONTENT_SECRET_NUMBER: u32 = 0;
@@ -47,7 +47,7 @@ impl DetailsSecret {
         self.0.get(&CONTENT_SECRET_NUMBER)
     }
 
-    fn get_seed(&self, number: u32) -> Option<&Seed> {
+    pub fn get_seed(&self, number: u32) -> Option<&Seed> {
         self.0
             .get(&number)
             .filter(|_| number != CONTENT_SECRET_NUMBER)
@@ -56,14 +56,6 @@ impl DetailsSecret {
     pub fn derive_key(&self, number: u32) -> Option<DetailsKey> {
         let public_key = derive_public_key(self.get_seed(number)?);
         Some(DetailsKey { number, public_key })
-    }
-
-    /// Returns each key by its number.
-    pub fn derive_private_keys(&self) -> BTreeMap<u32, PrivateKey> {
-        let seeds = self.0.range(CONTENT_SECRET_NUMBER + 1..);
-        seeds
-            .map(|(number, seed)| (*number, derive_private_key(seed)))
-            .collect()
     }
 
     pub fn read_file(path: &Path) -> io::Result<Self> {
