@@ -212,8 +212,9 @@ impl StatementPage {
         let opening_balance = page.opening_balance;
         let mut entries = Vec::new();
         loop {
-            let resolved = resolve_entries(banks, std::mem::take(&mut page.entries)).await?;
-            entries.extend(resolved.into_iter().map(Entry::from));
+            entries.extend(
+                resolve_entries(banks, std::mem::take(&mut page.entries), Entry::from).await?,
+            );
             if period.is_finished() || entries.len() >= max_count {
                 break;
             }

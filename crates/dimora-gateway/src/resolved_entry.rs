@@ -1,10 +1,13 @@
 //! Account entries together with their counterparties and their opened customer details.
 
-use dimora_client::{ClientError, UnreadableDetails};
+use dimora_client::{ClientError, UnreadableDetails, map_in_parallel};
 use dimora_types::{AccountEntry, Bank};
 
 use crate::banks::BankResolver;
 use crate::details::CustomerDetails;
+
+/// A reader resolves this many pages at a time, so that the nodes, the link and its own threads overlap.
+pub(crate) const MAX_CONCURRENT_PAGE_COUNT: usize = 3;
 
 pub struct ResolvedEntry {
     /// Its reference is the decrypted one, if the details have opened.
@@ -13,23 +16,28 @@ pub struct ResolvedEntry {
     pub details: Option<Result<CustomerDetails, UnreadableDetails>>,
 }
 
-pub async fn resolve_entries(
+/// Returns the result of `convert` for each entry. A large page is converted on several threads.
+pub async fn resolve_entries<Output: Send + 'static>(
     banks: &BankResolver,
     entries: Vec<AccountEntry>,
-) -> Result<Vec<ResolvedEntry>, ClientError> {
+    convert: impl Fn(ResolvedEntry) -> Output + Send + Sync + 'static,
+) -> Result<Vec<Output>, ClientError> {
     let contents = banks.keyring().read_details(&entries).await?;
-    let mut resolved_entries = Vec::with_capacity(entries.len());
-    for (mut entry, content) in entries.into_iter().zip(contents) {
+    let mut items = Vec::with_capacity(entries.len());
+    for (entry, content) in entries.into_iter().zip(contents) {
+        items.push((banks.get_counterparty(&entry).await?, entry, content));
+    }
+    let outputs = map_in_parallel(items, move |(counterparty, mut entry, content)| {
         let details = content.map(|content| {
             let content = content?;
             entry.reference = content.reference;
             CustomerDetails::from_bytes(&content.details).ok_or(UnreadableDetails::Invalid)
         });
-        resolved_entries.push(ResolvedEntry {
-            counterparty: banks.get_counterparty(&entry).await?,
+        convert(ResolvedEntry {
+            counterparty,
             entry,
             details,
-        });
-    }
-    Ok(resolved_entries)
+        })
+    });
+    outputs.await
 }

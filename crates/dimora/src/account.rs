@@ -117,12 +117,12 @@ async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<
     };
     print_cursor(&cursor)?;
     let banks = BankResolver::new(options.client.create_keyring(client)?);
-    let mut feed = EntryFeed::new(banks, cursor, select_filter(options.debits));
+    let mut feed = EntryFeed::new(banks, cursor, select_filter(options.debits), Entry::from);
     let mut credit_count = 0;
     while options.count.is_none_or(|count| credit_count < count) {
         match feed.read_event().await {
-            Ok(EntryFeedEvent::Entry(resolved, cursor)) => {
-                let (entry, cursor) = (Entry::from(*resolved), cursor.to_string());
+            Ok(EntryFeedEvent::Entry(entry, cursor)) => {
+                let cursor = cursor.to_string();
                 let text = format!("{} cursor {cursor}", format_entry(&entry));
                 output.print(&CreditReport { entry, cursor }, text)?;
                 credit_count += 1;

@@ -5,8 +5,6 @@
 //! plaintext, so the nonce is constant. That holds for the key of a seal too, which derives from the hash.
 //! The hash covers the content key, so both parties read the same text.
 
-use std::sync::Arc;
-
 use aws_lc_rs::{aead, hmac};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
@@ -15,10 +13,6 @@ use dimora_types::{
 };
 
 use super::key_exchange::{EncapsulatedKey, KeyExchanges, Seed, SharedSecret};
-use crate::error::ClientError;
-
-/// The seals that one blocking thread makes or opens at a time.
-const TASK_ITEM_COUNT: usize = 64;
 
 /// What is encrypted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,29 +106,6 @@ pub(super) fn open_details(
     DetailsContent::deserialize(&mut &*plaintext.ok()?).ok()
 }
 
-/// Runs `function` on blocking threads if there are so many `inputs` that it would delay the client's tasks.
-pub(super) async fn map_in_parallel<Input: Send + 'static, Output: Send + 'static>(
-    inputs: Vec<Input>,
-    function: impl Fn(Input) -> Output + Send + Sync + 'static,
-) -> Result<Vec<Output>, ClientError> {
-    if inputs.len() <= TASK_ITEM_COUNT {
-        return Ok(inputs.into_iter().map(function).collect());
-    }
-    let function = Arc::new(function);
-    let mut inputs = inputs.into_iter();
-    let mut tasks = Vec::new();
-    while inputs.len() > 0 {
-        let chunk: Vec<_> = inputs.by_ref().take(TASK_ITEM_COUNT).collect();
-        let function = function.clone();
-        tasks.push(tokio::task::spawn_blocking(move || -> Vec<_> {
-            chunk.into_iter().map(&*function).collect()
-        }));
-    }
-    let chunks = futures::future::try_join_all(tasks).await;
-    let chunks = chunks.map_err(|_| ClientError::Closed)?;
-    Ok(chunks.into_iter().flatten().collect())
-}
-
 fn create_seal_cipher(secret: &SharedSecret, hash: &Digest) -> (aead::LessSafeKey, aead::Nonce) {
     let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &hash.0);
     create_cipher(key.as_ref()).expect("SHA-256 gives a key of 32 bytes")
@@ -155,7 +126,9 @@ fn hash_body(content_key: &[u8], body: &[u8]) -> Digest {
 
 #[cfg(test)]
 mod tests {
-    use dimora_types::{MAX_DETAILS_BYTES, decode};
+    use dimora_types::{
+        MAX_CLIENT_MESSAGE_BYTES, MAX_DETAILS_BYTES, MAX_PAGE_DETAILS_COUNT, decode,
+    };
 
     use super::*;
     use crate::details::key_exchange::derive_public_key;
@@ -302,6 +275,7 @@ mod tests {
         };
         let sealed = seal_content(0, &content);
         assert_eq!(decode::<SealedDetails>(&encode(&sealed)).unwrap(), sealed);
+        assert!((encode(&sealed).len() + 10) * MAX_PAGE_DETAILS_COUNT < MAX_CLIENT_MESSAGE_BYTES);
         let load = SealedDetails::from_random_bytes(500, |_| {});
         assert_eq!(
             load.ciphertext.len(),

@@ -11,10 +11,11 @@ use dimora_types::{
 };
 use futures::StreamExt as _;
 
-use super::cipher::{DetailsContent, PaymentContext, map_in_parallel, seal_details};
+use super::cipher::{DetailsContent, PaymentContext, seal_details};
 use super::keyring::DetailsKeyring;
 use crate::client::Verified;
 use crate::error::ClientError;
+use crate::parallel::map_in_parallel;
 
 const STALE_KEY: TransferStatus = TransferStatus::Unknown(UnknownReason::StaleDetailsKey);
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 128;

@@ -13,10 +13,11 @@ use futures::future::BoxFuture;
 use futures::{FutureExt as _, StreamExt as _, TryStreamExt as _};
 use tokio::time::Instant;
 
-use super::cipher::{DetailsContent, PaymentContext, Recipient, map_in_parallel, open_details};
+use super::cipher::{DetailsContent, PaymentContext, Recipient, open_details};
 use super::keyring::DetailsKeyring;
 use crate::agreement::PruningQuorum;
 use crate::error::ClientError;
+use crate::parallel::map_in_parallel;
 
 /// Pages grow while they take less than the timeout divided by this.
 const FAST_PAGE_DIVISOR: u32 = 10;

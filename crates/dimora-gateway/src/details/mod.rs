@@ -6,13 +6,15 @@
 mod element;
 mod schema;
 
+use std::borrow::Cow;
+
 use dimora_types::MAX_DETAILS_BYTES;
 use serde::{Deserialize, Serialize};
 
 use self::element::clean_group;
 pub(crate) use self::element::{Element, Group};
-pub(crate) use self::schema::list_child_elements;
 use self::schema::{ROOT_TYPE, find_invalid_path, normalize_element, select_valid_children};
+pub(crate) use self::schema::{TypedElement, list_child_elements, list_root_elements};
 
 /// The parties, accounts, identifiers and remittance information of a payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,8 +72,11 @@ impl CustomerDetails {
     }
 
     /// Returns the elements that are valid in ISO 20022 XML. The payer may have sent others.
-    pub(crate) fn select_valid_elements(&self) -> Group {
-        select_valid_children(&self.0, ROOT_TYPE).unwrap_or_default()
+    pub(crate) fn select_valid_elements(&self) -> Cow<'_, Group> {
+        match self.find_invalid_path() {
+            None => Cow::Borrowed(&self.0),
+            Some(_) => Cow::Owned(select_valid_children(&self.0, ROOT_TYPE).unwrap_or_default()),
+        }
     }
 
     /// Returns the path of the first element that [`Self::select_valid_elements`] leaves out.

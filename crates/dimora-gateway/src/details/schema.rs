@@ -103,16 +103,30 @@ fn list_children(type_name: &str) -> &'static [Child] {
     }
 }
 
-/// Returns the name, the value and the type of each child of `element` that the type has, in the schema's
-/// order. A type of `None` stands for the root. An amount has the type `None` in the result.
+/// The name, the value and the type of an element. An amount has the type `None`.
+pub(crate) type TypedElement<'a> = (&'static str, &'a Element, Option<&'static str>);
+
+/// Like [`list_child_elements`], for the root.
+pub(crate) fn list_root_elements(root: &Group) -> Vec<TypedElement<'_>> {
+    list_group_elements(root, ROOT_TYPE)
+}
+
+/// Returns each child of `element` that the type has, in the schema's order.
 pub(crate) fn list_child_elements<'a>(
     element: &'a Element,
     type_name: Option<&str>,
-) -> Vec<(&'static str, &'a Element, Option<&'static str>)> {
+) -> Vec<TypedElement<'a>> {
+    match (element, type_name) {
+        (Element::Group(group), Some(type_name)) => list_group_elements(group, type_name),
+        _ => Vec::new(),
+    }
+}
+
+fn list_group_elements<'a>(group: &'a Group, type_name: &str) -> Vec<TypedElement<'a>> {
     let mut items = Vec::new();
-    for child in list_children(type_name.unwrap_or(ROOT_TYPE)) {
-        for item in element
-            .get_child(child.name)
+    for child in list_children(type_name) {
+        for item in group
+            .get(child.name)
             .map_or(&[][..], Element::list_occurrences)
         {
             let type_name = child.select_type(item);
@@ -130,7 +144,8 @@ pub(super) fn normalize_element(group: &mut Group, type_name: &str) {
             continue;
         };
         if child.max_count > 1 && !matches!(element, Element::List(_)) {
-            *element = Element::List(vec![element.clone()]);
+            let single = std::mem::replace(element, Element::List(Vec::new()));
+            *element = Element::List(vec![single]);
         }
         let items = match element {
             Element::List(items) => items.as_mut_slice(),
@@ -197,7 +212,7 @@ pub(super) fn find_invalid_path(group: &Group, type_name: &str) -> Option<String
     for (name, element) in group {
         let items = element.list_occurrences();
         let path = match children.iter().find(|child| child.name == name) {
-            Some(child) if items.len() <= child.max_count => {
+            Some(child) if (1..=child.max_count).contains(&items.len()) => {
                 items.iter().find_map(|item| find_in_item(child, item))
             }
             _ => Some(name.clone()),

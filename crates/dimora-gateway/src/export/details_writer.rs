@@ -2,22 +2,22 @@
 
 use dimora_types::Bank;
 
-use super::transaction_details::{Child, add_child};
+use super::transaction_details::add_child;
 use super::xml::XmlBuilder;
-use crate::details::{CustomerDetails, Element, list_child_elements};
+use crate::details::{CustomerDetails, Element, Group, TypedElement, list_root_elements};
 
 pub struct DetailsWriter<'a> {
     pub xml: XmlBuilder,
     /// The valid children of the root that have not been written.
-    children: Vec<Child<'a>>,
+    children: Vec<TypedElement<'a>>,
 }
 
 impl<'a> DetailsWriter<'a> {
     /// `valid_root` is the result of [`CustomerDetails::select_valid_elements`].
-    pub fn new(xml: XmlBuilder, valid_root: &'a Element) -> Self {
+    pub fn new(xml: XmlBuilder, valid_root: &'a Group) -> Self {
         Self {
             xml,
-            children: list_child_elements(valid_root, None),
+            children: list_root_elements(valid_root),
         }
     }
 

@@ -14,7 +14,7 @@ use super::transaction_status::{
     add_transaction_status,
 };
 use super::xml::{Layout, XmlBuilder, format_compact_digest, format_compact_id};
-use crate::details::{CustomerDetails, Element};
+use crate::details::{CustomerDetails, Element, Group};
 use crate::import::OriginalIds;
 use crate::message_id::format_message_id;
 use crate::report::TransferReport;
@@ -45,7 +45,7 @@ pub fn build_incoming_message(resolved: &ResolvedEntry, owner: &Bank) -> Incomin
     let entry = &resolved.entry;
     let details = resolved.details.as_ref().and_then(|it| it.as_ref().ok());
     let valid_elements = details.map(CustomerDetails::select_valid_elements);
-    let valid_root = Element::Group(valid_elements.unwrap_or_default());
+    let valid_root = valid_elements.unwrap_or_default();
     let Some(counterparty) = &resolved.counterparty else {
         return build_notification(resolved, owner);
     };
@@ -102,7 +102,11 @@ fn derive_entry_message_id(message_type: &str, entry: &AccountEntry, owner: &Ban
 }
 
 fn get_child_text<'a>(parent: Option<&'a Element>, name: &str) -> Option<&'a str> {
-    match parent?.get_child(name)? {
+    get_text(parent?.get_child(name))
+}
+
+fn get_text(element: Option<&Element>) -> Option<&str> {
+    match element? {
         Element::Text(text) => Some(text),
         _ => None,
     }
@@ -115,7 +119,7 @@ struct Source<'a> {
     owner: &'a Bank,
     counterparty: &'a Bank,
     details: Option<&'a CustomerDetails>,
-    valid_root: &'a Element,
+    valid_root: &'a Group,
 }
 
 impl<'a> Source<'a> {
@@ -129,7 +133,7 @@ impl<'a> Source<'a> {
 
     /// A transfer without details, and a cover payment, is one between banks.
     fn is_customer_payment(&self) -> bool {
-        let has_child = |name| self.valid_root.get_child(name);
+        let has_child = |name| self.valid_root.get(name);
         let is_agent =
             |name| has_child(name).is_some_and(|it| it.get_child("FinInstnId").is_some());
         self.resolved.details.is_some()
@@ -317,7 +321,7 @@ impl<'a> Source<'a> {
     /// Returns a camt.056, or a camt.029 if the details have a cancellation status.
     fn build_notice(&self, return_of: Return) -> IncomingMessage {
         let original_id = return_of.original_id;
-        let status = get_child_text(Some(self.valid_root), "TxCxlSts");
+        let status = get_text(self.valid_root.get("TxCxlSts"));
         let (message_type, mut xml) = match status {
             Some(_) => (
                 "camt.029",
@@ -353,8 +357,7 @@ impl<'a> Source<'a> {
                 payer: self.counterparty.id,
                 id: original_id,
             };
-            writer.take_child("OrgnlMsgNmId");
-            let original_name = get_child_text(Some(self.valid_root), "OrgnlMsgNmId");
+            let original_name = get_text(writer.take_child("OrgnlMsgNmId"));
             writer.xml.add_element("OrgnlGrpInf", |xml| {
                 xml.add_text("OrgnlMsgId", &format_message_id(key));
                 xml.add_text("OrgnlMsgNmId", original_name.unwrap_or("NOTPROVIDED"));
@@ -372,7 +375,7 @@ impl<'a> Source<'a> {
 
     /// Returns the pacs.002 with the outcome of a two-phase transfer.
     fn build_status_report(&self, outcome: &TransferOutcome) -> IncomingMessage {
-        let payment_ids = self.valid_root.get_child("PmtId");
+        let payment_ids = self.valid_root.get("PmtId");
         let get_id = |name| {
             get_child_text(payment_ids, name)
                 .unwrap_or_default()

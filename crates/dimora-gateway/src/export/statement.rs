@@ -51,8 +51,10 @@ pub struct StatementSummary {
 }
 
 /// Builds a statement in chunks, so that a statement of any size can be streamed.
+#[derive(Clone)]
 pub struct StatementBuilder(Output);
 
+#[derive(Clone)]
 enum Output {
     Csv(String),
     Camt053(XmlBuilder),

@@ -3,7 +3,9 @@
 use dimora_types::{AccountEntry, Direction, EntryKind, hash_value};
 
 use super::xml::{XmlBuilder, format_compact_digest, format_compact_id};
-use crate::details::{Element, list_child_elements};
+use crate::details::{
+    CustomerDetails, Element, Group, TypedElement, list_child_elements, list_root_elements,
+};
 use crate::resolved_entry::ResolvedEntry;
 
 /// In the order of the schema.
@@ -24,14 +26,12 @@ const AGENT_NAMES: [&str; 5] = [
     "IntrmyAgt3",
 ];
 
-pub type Child<'a> = (&'static str, &'a Element, Option<&'static str>);
-
 /// camt.053 has no element for some details, and a payer's may violate its schema, so `SplmtryData`
 /// has all of them. A cover payment gets a second `TxDtls`, with the customer payment that it covers.
 pub fn add_entry_details(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
     let details = resolved.details.as_ref().and_then(|it| it.as_ref().ok());
-    let root = details.map(|it| Element::Group(it.select_valid_elements()));
-    let children = (root.as_ref()).map_or(Vec::new(), |root| list_child_elements(root, None));
+    let root = details.map(CustomerDetails::select_valid_elements);
+    let children = list_root_elements(root.as_deref().unwrap_or(const { &Group::new() }));
     xml.add_element("TxDtls", |xml| {
         add_transaction(xml, resolved, &children);
         if let Some(details) = details {
@@ -48,7 +48,7 @@ pub fn add_entry_details(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
     }
 }
 
-fn add_transaction(xml: &mut XmlBuilder, resolved: &ResolvedEntry, children: &[Child<'_>]) {
+fn add_transaction(xml: &mut XmlBuilder, resolved: &ResolvedEntry, children: &[TypedElement<'_>]) {
     let entry = &resolved.entry;
     let find_child = |name: &&str| children.iter().find(|child| child.0 == *name).copied();
 
@@ -124,7 +124,7 @@ pub fn derive_clearing_reference(entry: &AccountEntry) -> String {
 }
 
 /// In camt.053 a party is a choice between a customer and an agent.
-fn add_party(xml: &mut XmlBuilder, (name, element, type_name): Child<'_>) {
+fn add_party(xml: &mut XmlBuilder, (name, element, type_name): TypedElement<'_>) {
     if name.ends_with("Acct") {
         return add_child(xml, (name, element, type_name));
     }
@@ -132,7 +132,7 @@ fn add_party(xml: &mut XmlBuilder, (name, element, type_name): Child<'_>) {
     xml.add_element(name, |xml| add_child(xml, (choice, element, type_name)));
 }
 
-pub fn add_child(xml: &mut XmlBuilder, (name, element, type_name): Child<'_>) {
+pub fn add_child(xml: &mut XmlBuilder, (name, element, type_name): TypedElement<'_>) {
     match (element, type_name) {
         (Element::Text(text), None) => {
             let (amount, currency) = text.split_once(' ').unwrap_or_default();

@@ -17,6 +17,7 @@ pub enum Layout {
     SingleLine,
 }
 
+#[derive(Clone)]
 pub struct XmlBuilder {
     output: String,
     open_names: Vec<&'static str>,

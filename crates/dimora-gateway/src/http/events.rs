@@ -32,9 +32,9 @@ pub struct FeedRequest<'a> {
     pub wait: Option<WaitSeconds>,
 }
 
-struct EventSource<Format> {
-    feed: EntryFeed,
-    format_entry: Format,
+struct EventSource {
+    /// An item is the name and the data of an event.
+    feed: EntryFeed<(&'static str, String)>,
     remaining_count: u64,
     deadline: Option<Instant>,
     last_error: Option<ClientError>,
@@ -45,7 +45,7 @@ struct EventSource<Format> {
 pub async fn stream_events(
     gateway: &Gateway,
     request: FeedRequest<'_>,
-    format_entry: impl Fn(ResolvedEntry) -> (&'static str, String) + Send + 'static,
+    format_entry: impl Fn(ResolvedEntry) -> (&'static str, String) + Send + Sync + 'static,
 ) -> Result<Response, ApiError> {
     let permit = gateway
         .get_stream_limit(request.access)
@@ -59,8 +59,7 @@ pub async fn stream_events(
     // Without this id, a caller that reconnects before the first credit would skip to a later `now`.
     let ready = build_cursor_event("ready", &cursor);
     let source = EventSource {
-        feed: EntryFeed::new(gateway.banks.clone(), cursor, request.filter),
-        format_entry,
+        feed: EntryFeed::new(gateway.banks.clone(), cursor, request.filter, format_entry),
         remaining_count: request.limit.unwrap_or(u64::MAX),
         deadline: (request.wait).map(|wait| Instant::now() + wait.to_duration()),
         last_error: None,
@@ -81,7 +80,7 @@ pub async fn stream_events(
     Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
 }
 
-impl<Format: Fn(ResolvedEntry) -> (&'static str, String)> EventSource<Format> {
+impl EventSource {
     async fn read_event(&mut self) -> Option<Event> {
         match self.last_error.take() {
             Some(error) if error.is_retryable() => sleep_until(Instant::now() + RETRY_DELAY).await,
@@ -90,9 +89,8 @@ impl<Format: Fn(ResolvedEntry) -> (&'static str, String)> EventSource<Format> {
             None => {}
         }
         match self.feed.read_event().await {
-            Ok(EntryFeedEvent::Entry(entry, cursor)) => {
+            Ok(EntryFeedEvent::Entry((name, data), cursor)) => {
                 self.remaining_count -= 1;
-                let (name, data) = (self.format_entry)(*entry);
                 Some(
                     Event::default()
                         .event(name)

@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 
 use super::error::ApiError;
 use super::extract::{Query, parse_optional, parse_optional_time};
-use super::response::{CSV_CONTENT_TYPE, JSON_CONTENT_TYPE, XML_CONTENT_TYPE};
+use super::response::{CSV_CONTENT_TYPE, JSON_CONTENT_TYPE, RawBody, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
 use super::stream::build_streamed_response;
 use crate::export::{ReportBuilder, ReportFormat};
@@ -48,6 +48,7 @@ pub struct FileOptions {
 /// again. `PDNG` with `AM05` is a conflict, which is final: do not pay again.
 #[utoipa::path(post, path = "/v1/files", params(FileOptions),
     request_body(content(
+        (RawBody = "application/octet-stream"),
         (String = "text/csv", example = "id,payee,amount,currency,reference\nINV-1002,bank-2,12.50,EUR,Invoice 1002\n"),
         (String = "application/xml"),
     )),

@@ -18,7 +18,7 @@ use super::calls::WaitSeconds;
 use super::error::ApiError;
 use super::events::{FeedRequest, stream_events};
 use super::extract::Query;
-use super::response::XML_CONTENT_TYPE;
+use super::response::{RawBody, XML_CONTENT_TYPE};
 use super::state::{Gateway, SharedGateway};
 use crate::export::{
     TransactionStatus, build_incoming_message, build_notification, format_message_refusal,
@@ -75,7 +75,7 @@ pub struct MessageFeedOptions {
 /// an incoming instant payment. Any status but 200 has an admi.002. After no answer, or `PDNG` without
 /// `AM05`, send the same message again.
 #[utoipa::path(post, path = "/v1/messages", params(MessageOptions),
-    request_body(content = String, content_type = "application/xml"),
+    request_body(content((RawBody = "application/octet-stream"), (String = "application/xml"))),
     responses((status = 200, description = "A pacs.002 with the status of each transaction", body = String, content_type = "application/xml"))
 )]
 pub async fn send_message(

@@ -16,6 +16,12 @@ pub const CSV_CONTENT_TYPE: &str = "text/csv; charset=utf-8";
 pub const XML_CONTENT_TYPE: &str = "application/xml";
 pub const JSON_CONTENT_TYPE: &str = "application/json";
 
+/// The bytes of a file or a message. The gateway detects their format, whatever the content type.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "it only describes a body in the OpenAPI document")]
+pub struct RawBody(Vec<u8>);
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]

@@ -20,3 +20,17 @@ fn statuses_403_and_500_are_described_with_and_without_an_outcome() {
         }
     }
 }
+
+#[test]
+fn committed_document_is_the_one_that_the_gateway_serves() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+    let expected = build_openapi().to_pretty_json().unwrap() + "\n";
+    if std::env::var_os("UPDATE_OPENAPI").is_some() {
+        std::fs::write(path, &expected).unwrap();
+    }
+    let is_current = std::fs::read_to_string(path).unwrap() == expected;
+    assert!(
+        is_current,
+        "docs/openapi.json is outdated; run this test with UPDATE_OPENAPI=1"
+    );
+}

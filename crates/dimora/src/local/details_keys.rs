@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use dimora_client::{Client, ClientConfig, ClusterContext, DetailsKeyring};
+use dimora_node::raise_open_file_limit;
 use dimora_types::{BankId, ClusterFile};
 use futures::StreamExt as _;
 
@@ -10,10 +11,12 @@ use crate::files::read_key_file;
 use crate::options::get_default_secret_path;
 use crate::output::print_diagnostic;
 
-const MAX_CONCURRENT_BANK_COUNT: usize = 32;
+const MAX_CONCURRENT_BANK_COUNT: usize = 128;
 
 /// A failure leaves the cluster usable, so it only warns.
 pub(super) async fn set_up_details_keys(layout: &Layout, cluster: &ClusterFile) {
+    // Each client has a connection to f+1 nodes.
+    raise_open_file_limit();
     let context = ClusterContext::new(cluster.clone());
     let create_keyring = |bank: BankId| -> Result<_> {
         let key_path = layout.get_bank_key_path(bank.0);

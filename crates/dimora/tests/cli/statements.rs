@@ -111,3 +111,37 @@ fn a_suspended_bank_has_no_money_available() {
     assert_eq!(account["available"], "0.00");
     assert_eq!(account["balance"], "1000000.00");
 }
+
+#[test]
+fn export_outlasts_a_reader_that_pauses_for_longer_than_the_timeout() {
+    use std::io::Read as _;
+
+    const ROW_COUNT: usize = 8000;
+    let fixture = Fixture::start_cluster(4);
+    let rows = (0..ROW_COUNT).map(|index| format!("T{index},bank-2,0.01,EUR\n"));
+    fixture.write_file(
+        "rows.csv",
+        &format!("id,payee,amount,currency\n{}", rows.collect::<String>()),
+    );
+    (fixture.run_as_bank(1, "transfer import rows.csv --timeout 60s")).expect_code(0);
+    let export =
+        "account statement --format csv --timeout 4s --cluster cluster.toml --key banks/bank-2.key";
+    let mut command = fixture.build_command(export);
+    let mut process = command
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    // The second page fills the pipe, while the next ones are being read.
+    let mut start = vec![0; 150_000];
+    process
+        .stdout
+        .as_mut()
+        .unwrap()
+        .read_exact(&mut start)
+        .unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let output = process.wait_with_output().unwrap();
+    assert!(output.status.success());
+    let text = String::from_utf8([start, output.stdout].concat()).unwrap();
+    assert_eq!(text.lines().count(), ROW_COUNT + 1);
+}
