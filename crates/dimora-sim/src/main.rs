@@ -92,6 +92,7 @@ fn count_coverage(run: &SeedRun) -> Counters {
         ("altered repair sources", record.altered_repair_count),
         ("backups installed", record.restore_count),
         ("backups refused", record.refused_backup_count),
+        ("snapshots fetched", record.fetched_snapshot_count),
         (
             "key changes and revocations",
             simulation.history().cluster().updates().len() as u64,

@@ -150,7 +150,11 @@ impl PeerRepairs {
                 Ok(start.elapsed())
             }
             Err(RepairError::Storage(error)) => Err(error),
-            Err(error @ (RepairError::Unavailable(height) | RepairError::Chain { height, .. })) => {
+            Err(
+                error @ (RepairError::Unavailable(height)
+                | RepairError::Oversized(height)
+                | RepairError::Chain { height, .. }),
+            ) => {
                 tracing::warn!(%error, "the rebuild waits for a block that this node has pruned");
                 (self.rebuild_backoff).record_failure(height, &mut self.plan.peers);
                 Ok(start.elapsed() + IDLE_INTERVAL)
@@ -176,6 +180,9 @@ impl PeerRepairs {
                 self.plan.clone(),
                 heights.end,
             );
+            if self.context.check_availability().is_ok() {
+                source.enable_pipelining(1);
+            }
             let result = maintenance.repair_blocks(heights.clone(), committee, &mut source);
             has_timed_out |= source.has_timed_out();
             match result {

@@ -28,12 +28,19 @@ const MAX_RESPONSE_BYTES: usize = 192 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// The most blocks in one fetch.
-const FETCH_BLOCK_COUNT: u16 = 32;
+const FETCH_BLOCK_COUNT: u16 = 64;
+
+/// The most blocks in a request without pipelining, or after a large response.
+const BASE_BLOCK_COUNT: u16 = 32;
+
+/// The next request is halved after a response that took this much longer than two round trips. The peer's
+/// live batches wait behind it.
+const MAX_TRANSFER_DURATION: Duration = Duration::from_millis(250);
 
 /// A pipelined request takes several fetches, and leaves one entry of the peer's queue to the core.
 const MAX_PIPELINED_BLOCK_COUNT: u16 = (MAX_QUEUED_RANGE_COUNT as u16 - 1) * FETCH_BLOCK_COUNT;
 
-/// After a larger response the next request is one fetch, so that it still ends within its timeout.
+/// After a larger response the next request is short, so that it still ends within its timeout.
 const MAX_PIPELINED_RESPONSE_BYTES: usize = 4 << 20;
 
 /// The limits on the time to the first block of a response, and to its end, before any backoff.
@@ -67,6 +74,8 @@ struct Response {
     peer: NodeId,
     heights: Range<Height>,
     requested_at: Instant,
+    /// From the request to the last proposal.
+    duration: Duration,
     size_bytes: usize,
     proposals: HashMap<Height, FetchedProposal>,
     batches: HashMap<Digest, Arc<SignedBatch>>,
@@ -103,6 +112,7 @@ impl RepairInbox {
                 proposal,
                 certificate,
             } if response.heights.contains(&proposal.height()) => {
+                response.duration = response.requested_at.elapsed();
                 response
                     .proposals
                     .insert(proposal.height(), (proposal.clone(), certificate.clone()));
@@ -148,7 +158,7 @@ impl<'a> PeerSource<'a> {
             current_block: None,
             first_request_block_count: 1,
             request_block_count: 1,
-            max_block_count: FETCH_BLOCK_COUNT,
+            max_block_count: BASE_BLOCK_COUNT,
             has_timed_out: false,
         }
     }
@@ -177,12 +187,17 @@ impl<'a> PeerSource<'a> {
     }
 
     fn request_blocks(&mut self, peer: NodeId, first_height: Height) {
+        let previous_count = self.request_block_count;
         self.request_block_count = match self.check_response(|it| it.heights.end == first_height) {
             true => self.max_block_count.min(2 * self.request_block_count),
             false => std::mem::replace(&mut self.first_request_block_count, 1),
         };
         if self.check_response(|it| it.size_bytes > MAX_PIPELINED_RESPONSE_BYTES) {
-            self.request_block_count = self.request_block_count.min(FETCH_BLOCK_COUNT);
+            self.request_block_count = self.request_block_count.min(BASE_BLOCK_COUNT);
+        }
+        let max_duration = 2 * self.inbox.get_round_trip(peer) + MAX_TRANSFER_DURATION;
+        if self.check_response(|it| it.peer == peer && it.duration > max_duration) {
+            self.request_block_count = self.request_block_count.min(previous_count.div_ceil(2));
         }
         let count = self
             .end_height
@@ -192,6 +207,7 @@ impl<'a> PeerSource<'a> {
             peer,
             heights: first_height..first_height + count,
             requested_at: Instant::now(),
+            duration: Duration::ZERO,
             size_bytes: 0,
             proposals: HashMap::new(),
             batches: HashMap::new(),
@@ -387,8 +403,8 @@ mod tests {
             })
             .0
         };
-        assert_eq!(list_requests(0, 96), [1..97, 97..193, 193..289, 289..301]);
-        assert_eq!(list_requests(0, 32)[..3], [1..33, 33..97, 97..193]);
+        assert_eq!(list_requests(0, 96), [1..97, 97..289, 289..301]);
+        assert_eq!(list_requests(0, 32)[..3], [1..33, 33..97, 97..225]);
         assert_eq!(list_requests(1 << 20, 32)[..3], [1..33, 33..65, 65..97]);
         assert_eq!(fetch_blocks(&heights, 0, false).0[5..7], [32..64, 64..96]);
     }

@@ -2,13 +2,14 @@
 //!
 //! The core ignores these messages, so the links pass a copy of them here.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_consensus::{Envelope, Input, Recipient};
 use dimora_storage::{SnapshotFetcher, StateServer};
 use dimora_transport::Channel;
-use dimora_types::{LagReport, NodeId, PeerMessage, StateRequest, StateResponse, encode};
+use dimora_types::{LagReport, NodeId, PeerMessage, Role, StateRequest, StateResponse, encode};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -25,6 +26,9 @@ const RESPONSE_OVERHEAD_BYTES: usize = 64 << 10;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A restart repeats an unfinished recovery, which takes 20 to 30 s. So at these uptimes it waits for its end.
+const ENDING_RECOVERY_UPTIMES: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(35);
 
 #[derive(Default)]
 pub struct StateInbox {
@@ -127,5 +131,11 @@ pub(super) fn fetch_snapshot(
             next_log_at = now + PROGRESS_LOG_INTERVAL;
             tracing::info!(missing_mib = missing_bytes >> 20, "fetching a snapshot");
         }
+    }
+    while !stop_signal.is_cancelled()
+        && context.get_status().role == Role::Recovering
+        && ENDING_RECOVERY_UPTIMES.contains(&started_at.elapsed())
+    {
+        std::thread::sleep(STOP_POLL_INTERVAL);
     }
 }

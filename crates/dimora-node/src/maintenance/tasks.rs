@@ -1,10 +1,12 @@
 //! The maintenance thread's tasks: pruning, the scrub and its repairs, the history's rebuild, and the
 //! disk space warning. Each does one step and says when its next is due.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_storage::{LOW_SPACE_PERCENT, Maintenance, Reader, ScrubStep, StorageError};
+use dimora_types::Height;
 use tokio_util::sync::CancellationToken;
 
 use super::pacing::{IDLE_INTERVAL, STOP_POLL_INTERVAL};
@@ -22,6 +24,9 @@ const PAGE_SEARCH_FACTOR: u32 = 4;
 const MIN_PASS_DELAY: Duration = Duration::from_secs(1);
 const MAX_PASS_DELAY: Duration = Duration::from_secs(3600);
 
+/// The blocks before the log wait while the node lacks more of the newest ones than this.
+const MAX_BACKFILL_LAG: Height = 256;
+
 pub(super) struct MaintenanceTasks {
     context: Arc<Context>,
     maintenance: Maintenance,
@@ -30,6 +35,10 @@ pub(super) struct MaintenanceTasks {
     scrub_bytes_per_s: f64,
     unrepaired_count: i64,
     retry_delay: Duration,
+    /// After a failure to fetch the blocks before the log: when to try again, and the delay until then.
+    backfill_retry: Option<(Instant, Duration)>,
+    /// Set if the next step reads a segment that has just been written.
+    is_after_repair: bool,
 }
 
 /// Does one step of work and returns the time until the next.
@@ -53,6 +62,8 @@ impl MaintenanceTasks {
             scrub_bytes_per_s,
             unrepaired_count: 0,
             retry_delay: MIN_PASS_DELAY,
+            backfill_retry: None,
+            is_after_repair: false,
         }
     }
 
@@ -191,20 +202,59 @@ impl MaintenanceTasks {
         self.maintenance.scrub_next_segment()
     }
 
+    /// Returns true if the node needs its link and the peers' queues for the newest blocks.
+    fn is_catching_up(&self) -> bool {
+        let status = self.context.get_status();
+        let max_height = status.block_height + MAX_BACKFILL_LAG;
+        let peers_ahead = status
+            .nodes
+            .iter()
+            .filter(|it| it.block_height > max_height);
+        peers_ahead.count() >= self.context.cluster.committee().weak_quorum()
+            && self.reader.get_awaited_height().is_none()
+    }
+
+    /// Fetches `heights`, which end at the log's first block. A failure is retried within the pass, whose
+    /// remaining files can take hours.
+    fn backfill_log(&mut self, heights: Range<Height>) -> Result<Duration, StorageError> {
+        if self.is_catching_up() {
+            self.maintenance.return_to_backfill();
+            return Ok(IDLE_INTERVAL);
+        }
+        let result = self.repairs.repair_blocks(&mut self.maintenance, heights);
+        self.is_after_repair = matches!(result, Ok(true));
+        let previous_delay = self
+            .backfill_retry
+            .map_or(MIN_PASS_DELAY, |(_, delay)| delay);
+        let delay = MAX_PASS_DELAY.min(2 * previous_delay);
+        self.backfill_retry = (!self.is_after_repair).then(|| (Instant::now() + delay, delay));
+        result.map(|_| Duration::ZERO)
+    }
+
     fn scrub_segment(&mut self) -> Result<Duration, StorageError> {
+        if (self.backfill_retry).is_some_and(|(retry_at, _)| retry_at <= Instant::now()) {
+            self.maintenance.return_to_backfill();
+        }
+        let is_after_repair = std::mem::take(&mut self.is_after_repair);
         let result = self.run_scrub_step();
         // The pass goes on behind a segment that it cannot open.
         match result.inspect_err(|_| self.unrepaired_count += 1)? {
+            ScrubStep::Intact { .. } if is_after_repair => Ok(Duration::ZERO),
             ScrubStep::Intact { size_bytes } => Ok(Duration::from_secs_f64(
                 size_bytes as f64 / self.scrub_bytes_per_s,
             )),
+            ScrubStep::Damaged(heights) if heights.end <= self.reader.get_first_height() => {
+                self.backfill_log(heights)
+            }
             ScrubStep::Damaged(heights) => {
                 let result = self.repairs.repair_blocks(&mut self.maintenance, heights);
-                self.unrepaired_count += i64::from(!matches!(result, Ok(true)));
+                self.is_after_repair = matches!(result, Ok(true));
+                self.unrepaired_count += i64::from(!self.is_after_repair);
                 result.map(|_| Duration::ZERO)
             }
             ScrubStep::AwaitingSeal => Ok(MIN_PASS_DELAY),
             ScrubStep::PassComplete => {
+                self.unrepaired_count += i64::from(self.backfill_retry.take().is_some());
                 // A repair that a query has started may have failed outside the pass.
                 let unrepaired_count = std::mem::take(&mut self.unrepaired_count)
                     .max(self.reader.get_damaged_height().is_some().into());

@@ -10,6 +10,9 @@ use crate::{Random, RealBanks, SimulationConfig, Topology, WorkCosts};
 /// The other seeds keep the imitated banks, whose unlimited resends are harder on the core.
 const REAL_BANKS_PROBABILITY: f64 = 0.5;
 
+/// In one of this many seeds, nodes that are behind fetch snapshots.
+const SNAPSHOT_SEED_DIVISOR: u64 = 4;
+
 pub fn draw_config(random: &mut Random) -> SimulationConfig {
     let (node_count, intervals_ms): (usize, &[u64]) = match random.draw_index(100) {
         0..80 => (4, &[4, 10, 20, 20, 40, 40, 40, 40, 80, 80]),
@@ -25,6 +28,11 @@ pub fn draw_config(random: &mut Random) -> SimulationConfig {
     if random.draw_bool(0.3) {
         config.id_window = Duration::from_secs(random.draw_range(2..=10));
     }
+    // The threshold is 64 blocks, or 4 for an empty node.
+    config.snapshot_lag_bytes = config
+        .seed
+        .is_multiple_of(SNAPSHOT_SEED_DIVISOR)
+        .then_some(1 << 20);
     vary_topology(&mut config.topology, random);
 
     let consensus = &mut config.consensus;

@@ -157,7 +157,12 @@ impl Maintenance {
         self.scrubber.resume_pass();
     }
 
-    /// Repairs the `heights` that the scrub has reported. On failure nothing has changed, and the
+    /// Makes the next scrub step report the blocks before the log again, if the pass has gone beyond them.
+    pub fn return_to_backfill(&mut self) {
+        self.scrubber.return_to_backfill();
+    }
+
+    /// Repairs the `heights` that the scrub has reported, or the end of a long gap. On failure nothing has changed, and the
     /// caller may try another source.
     pub fn repair_blocks(
         &mut self,
@@ -165,7 +170,11 @@ impl Maintenance {
         committee: &Committee,
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
-        (self.repairer).repair_blocks(None, heights.clone(), committee, source)?;
+        if self.scrubber.is_gap(&heights) {
+            (self.repairer).fill_gap(heights.clone(), committee, source)?;
+        } else {
+            (self.repairer).repair_blocks(None, heights.clone(), committee, source)?;
+        }
         self.scrubber.return_to_repair(heights.end);
         if let Some(pruner) = &self.pruner {
             pruner.check_first_height();

@@ -3,8 +3,10 @@
 
 use dimora_types::{Height, PruningPermission};
 
+use super::repairer::BACKFILL_RESERVE_BYTES;
 use super::retention::list_excess_segments;
 use super::segment_files::remove_segment;
+use crate::disk::{DiskSpace, check_space};
 use crate::error::Result;
 use crate::layout::{PRUNED_MARKER_NAME, SEGMENT_NAMES};
 use crate::log::ArchiveList;
@@ -38,17 +40,13 @@ impl Pruner {
     }
 
     /// Records whether blocks are missing that the rule has not released, as after a restore of a snapshot.
-    ///
-    /// A node without any permission fetches nothing: it may have pruned before the first rule, and its
-    /// disk may be too small. It raises an alert instead.
     pub fn check_first_height(&self) {
         let first_height = self.reader.get_first_height();
         // The compaction of the active segment shrinks the log, which must not undo a deletion.
         let slack_bytes = self.reader.settings.options.segment_bytes;
-        let lacks_blocks = first_height > 1
-            && !self.permission.is_empty()
-            && !self.is_released(first_height, slack_bytes);
+        let lacks_blocks = first_height > 1 && !self.is_released(first_height, slack_bytes);
         let retention = &self.reader.state.retention;
+        retention.set_pruning_forbidden(self.permission.is_empty());
         retention.set_lacks_unreleased_blocks(lacks_blocks);
         if lacks_blocks {
             // Merges would otherwise drop the entries of the blocks that return.
@@ -98,6 +96,19 @@ impl Pruner {
         }
         true
     }
+}
+
+/// Returns true if a node that prunes may fetch older blocks. Without any permission it frees no space
+/// as its log grows, so it leaves half of its disk free, unless execution needs the blocks.
+pub(super) fn has_space_for_backfill(reader: &Reader, is_awaited: bool) -> bool {
+    let disk = &*reader.log.directory.disk;
+    let is_half_full = |space: DiskSpace| space.available_bytes < space.total_bytes / 2;
+    let must_stay_free = !is_awaited
+        && reader.state.retention.is_pruning_forbidden()
+        && disk
+            .get_space()
+            .is_ok_and(|space| space.is_some_and(is_half_full));
+    !must_stay_free && check_space(disk, 0, Some(BACKFILL_RESERVE_BYTES)).is_ok()
 }
 
 pub(super) fn set_pruned_marker(reader: &Reader, has_pruned: bool) -> Result<()> {

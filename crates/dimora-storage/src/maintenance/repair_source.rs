@@ -34,6 +34,9 @@ pub enum RepairError {
     Unavailable(Height),
     #[error("block {height} from the peer is invalid: {cause}")]
     Chain { height: Height, cause: ChainError },
+    /// [`crate::Maintenance::repair_blocks`] handles it by a shorter repair.
+    #[error("the blocks up to {0} exceed the size of a segment")]
+    Oversized(Height),
 }
 
 pub(super) fn fetch_block(

@@ -12,6 +12,7 @@ use dimora_types::{ChainError, Committee, Height, SignedProposal, Tip, admit_pro
 use super::claims::SegmentClaims;
 use super::pruner::set_pruned_marker;
 use super::repair_source::{RepairError, RepairSource, fetch_block};
+use super::scrubber::DEFAULT_GAP_BLOCK_COUNT;
 use super::segment_files::{install_segment, remove_temporary_segment};
 use crate::directory::DataDirectory;
 use crate::disk::check_space;
@@ -31,11 +32,37 @@ const MAX_UNPROVED_SEGMENT_COUNT: u64 = 2;
 pub(super) struct Repairer {
     reader: Reader,
     claims: Arc<SegmentClaims>,
+    /// If set, a repair ends with [`RepairError::Oversized`] instead of writing a large segment.
+    refuses_large_segments: bool,
 }
 
 impl Repairer {
     pub fn new(reader: Reader, claims: Arc<SegmentClaims>) -> Self {
-        Self { reader, claims }
+        Self {
+            reader,
+            claims,
+            refuses_large_segments: false,
+        }
+    }
+
+    /// Repairs `heights`, which no segment holds, or only their end if the blocks are larger than expected.
+    pub fn fill_gap(
+        &self,
+        heights: Range<Height>,
+        committee: &Committee,
+        source: &mut dyn RepairSource,
+    ) -> Result<(), RepairError> {
+        let last_heights = heights.end.saturating_sub(DEFAULT_GAP_BLOCK_COUNT)..heights.end;
+        let repairer = Self {
+            refuses_large_segments: heights.start < last_heights.start,
+            ..self.clone()
+        };
+        match repairer.repair_blocks(None, heights, committee, source) {
+            Err(RepairError::Oversized(_)) => {
+                self.repair_blocks(None, last_heights, committee, source)
+            }
+            result => result,
+        }
     }
 
     /// Writes the segment to `target`, or else to the directory that holds it now. On failure nothing has
@@ -119,6 +146,9 @@ impl Repairer {
             let size_bytes =
                 appender.commits.written_bytes() + appender.commits.buffered_bytes() as u64;
             if proved_tips.is_none() && size_bytes > max_unproved_bytes {
+                if self.refuses_large_segments {
+                    return Err(RepairError::Oversized(height));
+                }
                 let tips = self.follow_proposals(height..heights.end, parent.as_deref(), source)?;
                 if tips.last().copied() != expected_last.as_ref().map(|last| last.tip()) {
                     return Err(build_fork_error(heights.end - 1));
@@ -203,10 +233,14 @@ impl Repairer {
         if let Ok(block) = log.find_block(height) {
             return Ok(Some(block.record.proposal));
         }
-        let fetched = source.fetch_proposal(height).map(|(proposal, _)| proposal);
-        let proposal =
-            fetched.filter(|p| p.height() == height && admit_proposal(committee, p).is_ok());
-        proposal.map(Some).ok_or(RepairError::Unavailable(height))
+        let fetched = source.fetch_proposal(height);
+        let (proposal, _) = fetched.ok_or(RepairError::Unavailable(height))?;
+        admit_proposal(committee, &proposal)
+            .map_err(|cause| RepairError::Chain { height, cause })?;
+        if proposal.height() != height {
+            return Err(build_fork_error(height));
+        }
+        Ok(Some(proposal))
     }
 }
 

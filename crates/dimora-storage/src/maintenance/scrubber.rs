@@ -8,16 +8,20 @@ use dimora_types::{Committee, Height};
 
 use super::adopter::Adopter;
 use super::claims::SegmentClaims;
-use super::repairer::BACKFILL_RESERVE_BYTES;
+use super::pruner::has_space_for_backfill;
 use super::segment_files::{record_damaged_blocks, record_missing_blocks, save_table};
 use super::state_scrubber::StateScrubber;
-use crate::disk::check_space;
 use crate::error::{Result, tolerate_damage};
 use crate::log::{LogReader, SegmentScan, read_table};
 use crate::reader::Reader;
 
-/// A gap in the log is fetched from its end in segments of this many blocks.
-const MAX_FETCHED_BLOCK_COUNT: u64 = 1024;
+/// A longer gap in a segment is fetched from its end, in segments of its own. Those have this many
+/// blocks while nothing shows their size.
+pub(super) const DEFAULT_GAP_BLOCK_COUNT: u64 = 1024;
+
+/// Otherwise they have the blocks that fill a segment, within these limits.
+const MIN_GAP_BLOCK_COUNT: u64 = 64;
+const MAX_GAP_BLOCK_COUNT: u64 = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ScrubStep {
@@ -44,6 +48,10 @@ pub(super) struct Scrubber {
     interrupted_from: Option<Height>,
     /// True if a step of this pass has failed, and so may have skipped a file.
     has_step_failed: bool,
+    /// How many blocks fill a segment, by the last one that the pass has read.
+    gap_block_count: u64,
+    /// The last reported blocks, if they are a part of a gap and not a whole segment.
+    reported_gap: Option<Range<Height>>,
 }
 
 impl Scrubber {
@@ -56,6 +64,8 @@ impl Scrubber {
             scrubbed_from: Height::MAX,
             interrupted_from: None,
             has_step_failed: false,
+            gap_block_count: DEFAULT_GAP_BLOCK_COUNT,
+            reported_gap: None,
         }
     }
 
@@ -67,6 +77,16 @@ impl Scrubber {
     /// returns to the rest of a gap.
     pub fn return_to_repair(&mut self, end_height: Height) {
         self.scrubbed_from = end_height;
+    }
+
+    /// Returns true if a repair may supply only the end of `heights`.
+    pub fn is_gap(&self, heights: &Range<Height>) -> bool {
+        self.reported_gap.as_ref() == Some(heights)
+    }
+
+    /// Returns to the blocks before the log, if the pass has given up on them.
+    pub fn return_to_backfill(&mut self) {
+        self.scrubbed_from = self.scrubbed_from.max(self.reader.get_first_height());
     }
 
     pub fn prioritize_awaited_block(&mut self) -> bool {
@@ -100,6 +120,7 @@ impl Scrubber {
     /// snapshot fetches them.
     pub fn scrub_next_segment(&mut self) -> Result<ScrubStep> {
         let state_cursor = self.state_scrubber.cursor();
+        self.reported_gap = None;
         let result = self.check_next_segment();
         // A step out of turn skips no segment, since the pass resumes where it was.
         let has_advanced =
@@ -135,8 +156,7 @@ impl Scrubber {
             let is_awaited = (self.reader.get_awaited_height()).is_some_and(|it| it < first_height);
             let keeps_history = self.reader.state.retention.keeps_history();
             // The disk of a node that prunes may be too small for every block.
-            let has_space =
-                || check_space(&*log.directory.disk, 0, Some(BACKFILL_RESERVE_BYTES)).is_ok();
+            let has_space = || has_space_for_backfill(&self.reader, is_awaited);
             let is_needed = is_awaited || self.reader.needs_unreleased_blocks();
             if (keeps_history || is_needed && has_space())
                 && first_height > 1
@@ -171,7 +191,7 @@ impl Scrubber {
             .last_key_value()
             .map_or(heights.start, |(height, _)| height.saturating_add(1));
         let gap = stored_end.min(heights.end)..heights.end;
-        if gap.end - gap.start > MAX_FETCHED_BLOCK_COUNT
+        if gap.end - gap.start > DEFAULT_GAP_BLOCK_COUNT
             || !gap.is_empty() && has_unchecked_segments
         {
             return self.report_gap(heights.start, gap);
@@ -190,7 +210,17 @@ impl Scrubber {
                 save_table(directory, &scan.segment)?;
             }
         }
+        self.measure_blocks(&scan);
         Ok(ScrubStep::Intact { size_bytes })
+    }
+
+    fn measure_blocks(&mut self, scan: &SegmentScan) {
+        let block_count = scan.segment.table.blocks.len() as u64;
+        if block_count >= MIN_GAP_BLOCK_COUNT {
+            let fitting_count =
+                self.reader.settings.options.segment_bytes / (scan.valid_bytes / block_count);
+            self.gap_block_count = fitting_count.clamp(MIN_GAP_BLOCK_COUNT, MAX_GAP_BLOCK_COUNT);
+        }
     }
 
     fn report_damage(&self, heights: Range<Height>) -> ScrubStep {
@@ -207,6 +237,7 @@ impl Scrubber {
             return Ok(ScrubStep::AwaitingSeal);
         };
         self.scrubbed_from = first_height;
+        self.measure_blocks(&scan);
         Ok(ScrubStep::Intact {
             size_bytes: scan.valid_bytes,
         })
@@ -219,9 +250,7 @@ impl Scrubber {
             self.return_to_repair(gap.end);
             return Ok(ScrubStep::Intact { size_bytes });
         }
-        let mut start = gap
-            .start
-            .max(gap.end.saturating_sub(MAX_FETCHED_BLOCK_COUNT));
+        let mut start = gap.start.max(gap.end.saturating_sub(self.gap_block_count));
         // A segment starts with the proposal before it, which a peer must hold too.
         let oldest_peer_height = self.reader.state.retention.get_oldest_peer_height();
         if let Some(height) = oldest_peer_height.filter(|it| (2..gap.end - 1).contains(it)) {
@@ -230,6 +259,7 @@ impl Scrubber {
         // The peers may have pruned the blocks that the archive holds.
         start = start.max(self.adopter.find_archived_end(gap.end)?);
         self.scrubbed_from = self.scrubbed_from.min(start);
+        self.reported_gap = Some(start..gap.end);
         Ok(ScrubStep::Damaged(start..gap.end))
     }
 }

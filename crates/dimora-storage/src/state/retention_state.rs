@@ -12,6 +12,7 @@ struct Values {
     has_pruned: bool,
     keeps_history: bool,
     lacks_unreleased_blocks: bool,
+    is_pruning_forbidden: bool,
     oldest_peer_height: Option<Height>,
 }
 
@@ -50,6 +51,15 @@ impl RetentionState {
 
     pub fn set_lacks_unreleased_blocks(&self, lacks_blocks: bool) {
         self.0.lock().lacks_unreleased_blocks = lacks_blocks;
+    }
+
+    /// Returns true if the node prunes, and the rule lets it delete nothing.
+    pub fn is_pruning_forbidden(&self) -> bool {
+        self.0.lock().is_pruning_forbidden
+    }
+
+    pub fn set_pruning_forbidden(&self, is_forbidden: bool) {
+        self.0.lock().is_pruning_forbidden = is_forbidden;
     }
 
     /// Returns the oldest block that any peer claims to hold.

@@ -1,4 +1,5 @@
 mod archive;
+mod backfill;
 mod backup;
 mod backup_histories;
 mod bit_flip;

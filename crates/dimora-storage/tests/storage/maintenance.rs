@@ -154,12 +154,12 @@ fn pruning_stops_at_the_limit_of_the_retention_rule() {
     assert!(prune_under(None, Some(0)) > 30);
     assert!(!store.reader.lacks_history());
 
-    // A stricter rule demands the blocks again, unless it permits nothing or no peer has them.
+    // A stricter rule demands the blocks again, unless no peer has them.
     for (below_height, keep_log_mib, oldest_peer_height, is_lacking) in [
         (Some(20), None, 1, true),
         (None, Some(1), 1, true),
         (Some(20), None, 40, false),
-        (None, None, 1, false),
+        (None, None, 1, true),
     ] {
         store
             .reader

@@ -54,18 +54,28 @@ impl Script {
         upgrade_height: Height,
     ) -> Self {
         let upgrade = (upgrade_height, RuleVersion::V2);
-        Self::generate_until_version(block_count, transfers_per_request, id_window_s, upgrade)
+        Self::generate_until_version(block_count, |_| transfers_per_request, id_window_s, upgrade)
     }
 
     /// From block 4 on every transfer is undated. An id leaves the id log after about 20 blocks, so
     /// only the permanent log keeps the later repeats from being paid again.
     pub fn generate_undated(block_count: u64, transfers_per_request: u64) -> Self {
-        Self::generate_until_version(block_count, transfers_per_request, 2, (4, RuleVersion::V4))
+        Self::generate_until_version(
+            block_count,
+            |_| transfers_per_request,
+            2,
+            (4, RuleVersion::V4),
+        )
+    }
+
+    /// `count_transfers` returns the size of the requests at a height.
+    pub fn generate_with_sizes(block_count: u64, count_transfers: impl Fn(Height) -> u64) -> Self {
+        Self::generate_until_version(block_count, count_transfers, 3600, (4, RuleVersion::V2))
     }
 
     fn generate_until_version(
         block_count: u64,
-        transfers_per_request: u64,
+        count_transfers: impl Fn(Height) -> u64,
         id_window_s: u64,
         (upgrade_height, rule_version): (Height, RuleVersion),
     ) -> Self {
@@ -88,7 +98,7 @@ impl Script {
                 rule_version
             };
             let mut requests: Vec<_> = (0..2)
-                .map(|_| generator.generate_request(&cluster, time, transfers_per_request))
+                .map(|_| generator.generate_request(&cluster, time, count_transfers(height)))
                 .collect();
             if height == 3 {
                 let amount = Money {
