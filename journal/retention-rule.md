@@ -28,4 +28,6 @@ were then refused as pruned. Now a node with a permission fetches back to the bo
 **Left open by the last row.** A node that has `prune = true` and no permission at all, after it has lost it or after a restore of a snapshot, lacks old blocks that the rule
 expects of it. It alerts until its owner removes the setting. Operators who name another node meanwhile have fewer than 2f+1 whole copies.
 
+It now fetches them while half of its disk is free (`snapshot-join.md`).
+
 **Cost.** One lock and copy per block on the executing thread, not measured. The rule counts the size of the segments after compaction, so nodes keep slightly different ranges.

@@ -58,7 +58,7 @@ fn node_that_may_not_prune_fetches_its_deleted_blocks_while_half_of_its_disk_is_
 #[test]
 fn blocks_that_are_larger_than_expected_do_not_make_one_large_segment() {
     const SEGMENT_BYTES: u64 = 1100 << 10;
-    let count_transfers = |height| if height <= 300 { 100 } else { 1 };
+    let count_transfers = |height| if height <= 420 { 100 } else { 1 };
     let (script, disk) = (
         Script::generate_with_sizes(1600, count_transfers),
         SimulatedDisk::default(),
