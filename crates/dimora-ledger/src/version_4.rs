@@ -10,14 +10,13 @@ use crate::details_keys::DetailsKeys;
 use crate::hashed::Hashed;
 use crate::id_log::IdLog;
 use crate::ledger::Ledger;
-use crate::limits::MAX_PENDING_TIMEOUT;
 use crate::permanent::{MarkerUsage, PermanentState};
 use crate::registry::{CommandBlocks, DebitSuspensions};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Version4State {
     /// The last `retain_until` of the transfers from earlier rules, or `None` if there was none.
-    unguarded_until: Option<Timestamp>,
+    pub unguarded_until: Option<Timestamp>,
     /// The same for each bank that has sent transfers with an earlier program since, rounded up.
     pub unguarded_banks: Hashed<BTreeMap<BankId, Timestamp>>,
     pub permanent: PermanentState,
@@ -48,16 +47,6 @@ impl Ledger {
     #[inline]
     pub(crate) fn has_version_4_rules(&self) -> bool {
         self.version >= RuleVersion::V4
-    }
-
-    /// Migrates the state from rule version 3, before the first block of version 4.
-    pub(crate) fn upgrade_to_version_4(&mut self) {
-        // Only a transfer that is dated far ahead is retained for longer, and it has not executed.
-        let limit = (self.timeline.peak_time().max(self.time()))
-            .saturating_add(self.cluster.id_window())
-            .saturating_add(MAX_PENDING_TIMEOUT);
-        let retain_until = self.id_log.find_last_retention();
-        self.version_4.unguarded_until = retain_until.map(|time| time.min(limit));
     }
 
     /// Returns true if the bank is suspended, wholly or for debits only.

@@ -2,10 +2,11 @@
 //!
 //! Invariant: what payers hold beyond [`MAX_PENDING_COUNT`] never lowers what another may hold below it.
 
-use dimora_types::{BankId, RuleVersion};
+use dimora_types::BankId;
 
 use super::PendingSet;
 use crate::limits::{EXCESS_PENDING_COUNT, MAX_PENDING_COUNT, SHARED_PENDING_COUNT};
+use crate::rules::Rules;
 
 /// The pending transfers as one payer sees them.
 #[derive(Clone, Copy, Default)]
@@ -37,13 +38,13 @@ impl PendingUsage {
     }
 
     /// Returns true if the payer may reserve once more.
-    pub fn has_room(self, version: RuleVersion, bank_count: usize) -> bool {
+    pub fn has_room(self, rules: &Rules, bank_count: usize) -> bool {
         if let Some(own_excess_count) = self.own_count.checked_sub(MAX_PENDING_COUNT) {
             let free_count = EXCESS_PENDING_COUNT.saturating_sub(self.excess_count);
-            return version >= RuleVersion::V4 && own_excess_count < free_count;
+            return rules.allows_excess_pending && own_excess_count < free_count;
         }
         match (self.total_count - self.excess_count) / SHARED_PENDING_COUNT {
-            _ if version == RuleVersion::V1 => true,
+            _ if !rules.limits_all_pending => true,
             0 => true,
             1 => self.own_count < SHARED_PENDING_COUNT / bank_count,
             _ => false,
@@ -53,6 +54,8 @@ impl PendingUsage {
 
 #[cfg(test)]
 mod tests {
+    use dimora_types::RuleVersion;
+
     use super::*;
 
     /// Returns what each of 2,400 banks gets if it takes all that it can, one after the other.
@@ -60,7 +63,7 @@ mod tests {
         let mut usage = PendingUsage::default();
         let take_all = |_| {
             usage.own_count = 0;
-            while usage.has_room(version, 2400) {
+            while usage.has_room(Rules::select(version), 2400) {
                 usage = usage.add_own(1);
             }
             usage.own_count

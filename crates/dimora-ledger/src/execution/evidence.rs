@@ -26,7 +26,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         if self.ledger.registry.evidence_views.contains(&view) {
             return Outcome::EvidenceRecorded;
         }
-        if !self.ledger.has_version_2_rules() {
+        if !self.ledger.rules().tallies_evidence {
             return self.record_first_evidence(submitter, request_digest, evidence);
         }
         // A correct node leaves a view after it began, so no block of an earlier view orders that.
@@ -55,8 +55,8 @@ impl<S: LedgerStore> Execution<'_, S> {
             .tallies
             .range(..self.view)
             .map(|(view, _)| *view);
-        let has_version_3_rules = self.ledger.has_version_3_rules();
-        let (time, unconfirmed_timeout) = match has_version_3_rules {
+        let uses_running_time = self.ledger.rules().times_tallies_by_running_time;
+        let (time, unconfirmed_timeout) = match uses_running_time {
             true => (
                 Timestamp(self.ledger.clock.running_ms()),
                 UNCONFIRMED_TIMEOUT,
@@ -64,7 +64,7 @@ impl<S: LedgerStore> Execution<'_, S> {
             false => (self.ledger.time(), ENDORSEMENT_TIMEOUT),
         };
         // The previous primary may have withheld submissions until it was replaced.
-        let is_new_view = has_version_3_rules
+        let is_new_view = uses_running_time
             && std::mem::replace(&mut self.ledger.last_view, self.view) != self.view;
         for view in ended_views.collect::<Vec<_>>() {
             let ended_at = self.ledger.tallies[&view].ended_at.filter(|_| !is_new_view);
@@ -72,7 +72,7 @@ impl<S: LedgerStore> Execution<'_, S> {
                 let tally = self.ledger.tallies.get_mut().entry(view).or_default();
                 tally.ended_at = Some(time);
             }
-            let elapsed = match has_version_3_rules && !is_recent(view, self.view) {
+            let elapsed = match uses_running_time && !is_recent(view, self.view) {
                 // The ledger accepts no further submission.
                 true => Duration::MAX,
                 false => time.duration_since(ended_at.unwrap_or(time)),

@@ -33,5 +33,6 @@ mod request_index;
 mod restore;
 mod script;
 mod snapshot_fetch;
+mod stages;
 mod time_ordered_ids;
 mod verify;

@@ -1,4 +1,4 @@
-//! What only rule version 1 needs: the hash and the encoding of its books, and the upgrade from it.
+//! Rule version 1, the hash and the encoding of its books, and the upgrade from it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,11 +10,24 @@ use dimora_types::{
     BankId, Digest, Hasher, MAX_CURRENCY_COUNT, RuleVersion, TransferKey, View, decode_list,
 };
 
+use super::{Rules, version_2};
 use crate::books::{BookChanges, Books, PendingChange, StoredPending, encode_accounts};
 use crate::ledger::Ledger;
 use crate::limits::MAX_PENDING_COUNT;
 use crate::seal::Sealer;
 use crate::shared_list::SharedList;
+
+pub(super) const RULES: Rules = Rules {
+    answers_conflicts: false,
+    skips_covered_records: false,
+    limits_restricted_records: false,
+    limits_expiries: false,
+    limits_all_pending: false,
+    tallies_evidence: false,
+    records_early_commands: false,
+    checks_new_members: false,
+    ..version_2::RULES
+};
 
 /// The banks are hashed in partitions of consecutive ids.
 const PARTITION_BANK_COUNT: u32 = 16;
@@ -74,7 +87,7 @@ impl PartitionDigests {
 
 impl Ledger {
     /// Migrates the state to rule version 2, before the first such block, which is in `view`.
-    pub(crate) fn upgrade_from_version_1(&mut self, view: View) {
+    pub(super) fn upgrade_from_version_1(&mut self, view: View) {
         // A version 1 snapshot does not keep the order of the pending transfers.
         self.partition_digests = PartitionDigests::default();
         for stored in sort_by_key(&self.books.pending.take_list()) {

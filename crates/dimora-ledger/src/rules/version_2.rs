@@ -1,10 +1,24 @@
-//! What only rule version 2 needs: its handling of a fall of ledger time, and the upgrade from it.
+//! Rule version 2, its handling of a fall of ledger time, and the upgrade from it.
 
 use dimora_types::Timestamp;
 
+use super::{Rules, version_3};
 use crate::clock::Step;
 use crate::ledger::Ledger;
 use crate::timeline::Timeline;
+
+pub(super) const RULES: Rules = Rules {
+    has_timeline: false,
+    stores_expired_records: false,
+    records_absent_reads: false,
+    retains_future_ids: false,
+    matches_padded_references: false,
+    requires_command_nonce: false,
+    requires_cosigners: false,
+    remembers_failed_commands: false,
+    times_tallies_by_running_time: false,
+    ..version_3::RULES
+};
 
 impl Ledger {
     pub(crate) fn apply_version_2_stamp(&mut self, stamp: Timestamp) {
@@ -33,7 +47,7 @@ impl Ledger {
     }
 
     /// Migrates the state before the first block of rule version 3.
-    pub(crate) fn upgrade_from_version_2(&mut self) {
+    pub(super) fn upgrade_from_version_2(&mut self) {
         let timeline = Timeline::from_clock(&self.clock);
         for stored in self.books.pending.take_list().iter() {
             let mut pending = stored.decode();

@@ -1,0 +1,111 @@
+//! What old blocks need to replay to their original hashes, in one module per rule version.
+//!
+//! Each module lists the behaviours that its version lacks beside the next one, and migrates its state
+//! to that version. Nothing in the module of a released version may change its results.
+
+mod version_1;
+mod version_2;
+mod version_3;
+
+use dimora_types::{RuleVersion, View};
+pub(crate) use version_1::PartitionDigests;
+
+use crate::ledger::Ledger;
+
+/// The behaviours of execution that some earlier version lacks. The current one has them all.
+pub(crate) struct Rules {
+    /// An id with other payment details gets a conflict, and not a rejection.
+    pub answers_conflicts: bool,
+    /// A submission without an outcome writes no record if the stored one is retained long enough.
+    pub skips_covered_records: bool,
+    /// See [`crate::MAX_RESTRICTED_RECORD_COUNT`].
+    pub limits_restricted_records: bool,
+    /// See [`crate::MAX_BLOCK_EXPIRY_COUNT`] and [`crate::MAX_PERIOD_EXPIRY_COUNT`].
+    pub limits_expiries: bool,
+    /// See [`crate::SHARED_PENDING_COUNT`].
+    pub limits_all_pending: bool,
+    /// Evidence is recorded from the nodes' endorsements, once its view has ended.
+    pub tallies_evidence: bool,
+    /// A signed command uses up its number even if that is too high, and an unsigned one has no outcome.
+    pub records_early_commands: bool,
+    /// No former key and no ambiguous alias can be registered.
+    pub checks_new_members: bool,
+
+    /// The timeline corrects ledger time after its jumps.
+    pub has_timeline: bool,
+    /// A record is stored for a second id window, for delayed retries.
+    pub stores_expired_records: bool,
+    /// A payer's read of `not_found` stays true when ledger time falls.
+    pub records_absent_reads: bool,
+    /// `created_in_future` is answered only if the id is retained for that time.
+    pub retains_future_ids: bool,
+    /// A resend may omit the spaces at the end of a reference that version 1 has recorded.
+    pub matches_padded_references: bool,
+    /// A cluster without a nonce executes commands only from requests that have one.
+    pub requires_command_nonce: bool,
+    /// See `Directory::find_cosigners`.
+    pub requires_cosigners: bool,
+    /// A request whose command has failed verification is not verified again.
+    pub remembers_failed_commands: bool,
+    /// A tally waits in running time, and anew after each replacement.
+    pub times_tallies_by_running_time: bool,
+
+    /// See [`crate::EXCESS_PENDING_COUNT`]. Version 4 also adds the state of `version_4.rs`, with the
+    /// requests that use it.
+    pub allows_excess_pending: bool,
+}
+
+const CURRENT: Rules = Rules {
+    answers_conflicts: true,
+    skips_covered_records: true,
+    limits_restricted_records: true,
+    limits_expiries: true,
+    limits_all_pending: true,
+    tallies_evidence: true,
+    records_early_commands: true,
+    checks_new_members: true,
+    has_timeline: true,
+    stores_expired_records: true,
+    records_absent_reads: true,
+    retains_future_ids: true,
+    matches_padded_references: true,
+    requires_command_nonce: true,
+    requires_cosigners: true,
+    remembers_failed_commands: true,
+    times_tallies_by_running_time: true,
+    allows_excess_pending: true,
+};
+
+impl Rules {
+    #[inline]
+    pub fn select(version: RuleVersion) -> &'static Self {
+        match version {
+            RuleVersion::V1 => &version_1::RULES,
+            RuleVersion::V2 => &version_2::RULES,
+            RuleVersion::V3 => &version_3::RULES,
+            RuleVersion::V4 => &CURRENT,
+        }
+    }
+}
+
+impl Ledger {
+    #[inline]
+    pub(crate) fn rules(&self) -> &'static Rules {
+        Rules::select(self.version)
+    }
+
+    /// Migrates the state before a block of `version`, which is in `view`.
+    pub(crate) fn upgrade_rules(&mut self, version: RuleVersion, view: View) {
+        let ended_versions = self.version..version;
+        if ended_versions.contains(&RuleVersion::V1) {
+            self.upgrade_from_version_1(view);
+        }
+        if ended_versions.contains(&RuleVersion::V2) {
+            self.upgrade_from_version_2();
+        }
+        if ended_versions.contains(&RuleVersion::V3) {
+            self.upgrade_from_version_3();
+        }
+        self.version = self.version.max(version);
+    }
+}
