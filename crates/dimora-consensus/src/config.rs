@@ -55,7 +55,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            commit_interval: Duration::from_millis(5),
+            commit_interval: Duration::from_millis(10),
             master_commit_interval: Duration::ZERO,
             batch_interval: Duration::from_millis(4),
             proposal_interval: Duration::from_millis(10),

@@ -44,7 +44,7 @@ fn master_vote_skips_the_commit_interval_and_a_backup_vote_does_not() {
     let mut fixture = Fixture::new(from_ms(2));
     assert_eq!(fixture.get_deadline(true), None);
     fixture.outbox.record_vote(InstanceId(1));
-    assert_eq!(fixture.get_deadline(true), Some(from_ms(7)));
+    assert_eq!(fixture.get_deadline(true), Some(from_ms(12)));
     fixture.outbox.record_vote(InstanceId::MASTER);
     assert_eq!(fixture.get_deadline(true), Some(from_ms(2)));
     assert_eq!(fixture.get_deadline(false), None);
