@@ -75,6 +75,12 @@ impl Peers {
         peer.get_progress(env.uptime()).map(|_| delay)
     }
 
+    /// Returns the least time between two statements to `node`.
+    pub fn get_vote_interval(&self, env: &Environment, node: NodeId) -> Duration {
+        let delay = self.measure_queue_delay(env, node).unwrap_or_default();
+        self.queues.get_vote_interval(delay)
+    }
+
     /// Returns the (f+1)-th highest queue delay. f hostile nodes and one slow link could set that, and so
     /// stop the fetches on the idle links. It is therefore capped at twice the (f+2)-th highest, for which
     /// an unresponsive peer counts as delayed.

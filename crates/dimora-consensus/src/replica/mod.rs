@@ -37,7 +37,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::recovery::Recovery;
 use crate::replacement::Replacement;
-use crate::statements::{StatementInbox, StatementSigner};
+use crate::statements::{StatementInbox, StatementRecipients, StatementSigner};
 use crate::sync::{FetchServer, Forwarder, Synchronizer};
 use crate::timers::{Timer, TimerTable};
 
@@ -64,6 +64,7 @@ pub struct Replica {
     execution: Execution,
     inbox: StatementInbox,
     signer: StatementSigner,
+    recipients: StatementRecipients,
     mempool: Mempool,
     replacement: Replacement,
     recovery: Recovery,

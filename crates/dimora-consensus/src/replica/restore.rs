@@ -16,7 +16,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::recovery::Recovery;
 use crate::replacement::Replacement;
-use crate::statements::{StatementInbox, StatementSigner};
+use crate::statements::{StatementInbox, StatementRecipients, StatementSigner};
 use crate::sync::{FetchServer, Forwarder, Synchronizer};
 use crate::timers::TimerTable;
 
@@ -68,6 +68,7 @@ impl Replica {
             execution,
             inbox: StatementInbox::default(),
             signer: StatementSigner::new(binding, shown),
+            recipients: StatementRecipients::new(env.committee.node_count()),
             mempool: Mempool::new(&env),
             replacement: Replacement::new(&env, delivered),
             recovery: Recovery::new(options.nonce, recovered.is_damaged, binding.is_some()),

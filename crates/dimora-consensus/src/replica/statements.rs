@@ -49,18 +49,21 @@ impl Replica {
         self.needs_advance = true;
     }
 
-    /// Sends this node's last statement again in case it was lost, unless a new one is on its way.
+    /// Sends this node's last statement again in case it was lost or skipped, unless a new one is on its way.
     pub(super) fn repeat_statement(&mut self) {
         let uptime = self.env.uptime();
-        if self.timers.is_expired(Timer::StatementRepeat, uptime)
-            && self.recovery.may_sign_statements(&self.env)
-            && !self.outbox.is_statement_due()
-            && self.committer.get_wait(uptime).is_zero()
-            && let Some(statement) = self.peers[self.env.node].statement()
-        {
-            let message = PeerMessage::Statement(statement.clone());
-            self.outbox.send_after_commit(Recipient::All, message);
+        let Self { env, outbox, .. } = self;
+        let is_idle = self.recovery.may_sign_statements(env)
+            && !outbox.is_statement_due()
+            && self.committer.get_wait(uptime).is_zero();
+        let Some(statement) = self.peers[env.node].statement().filter(|_| is_idle) else {
+            return;
+        };
+        if self.timers.is_expired(Timer::StatementRepeat, uptime) {
+            outbox.send_after_commit(Recipient::All, PeerMessage::Statement(statement.clone()));
             self.restart_timer(Timer::StatementRepeat);
+        } else {
+            (self.recipients).send_missed_statement(env, statement, &self.peers, outbox);
         }
     }
 
@@ -71,6 +74,7 @@ impl Replica {
             return;
         }
         let statement = (self.signer).sign_statement(env, &self.lanes, &self.agreement, outbox);
+        (self.recipients).send_statement(env, &statement, &self.peers, outbox);
         self.restart_timer(Timer::StatementRepeat);
         self.record_statement(statement.clone());
         records.push(JournalRecord::Statement(statement));

@@ -2,9 +2,11 @@
 //! on their way out.
 
 mod inbox;
+mod recipients;
 mod signer;
 #[cfg(test)]
 mod tests;
 
 pub use inbox::StatementInbox;
+pub use recipients::StatementRecipients;
 pub use signer::StatementSigner;

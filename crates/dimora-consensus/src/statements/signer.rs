@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use dimora_types::{PeerMessage, SignedStatement, Statement};
+use dimora_types::{SignedStatement, Statement};
 
 use crate::agreement::{Agreement, Instance};
-use crate::api::Recipient;
 use crate::environment::{Environment, MessageResult};
 use crate::journal::JournalRecord;
 use crate::lanes::Lane;
@@ -56,7 +55,7 @@ impl StatementSigner {
         is_current.then_some(shown)
     }
 
-    /// Signs the current acks and votes, and sends them after the next group commit, which must hold them.
+    /// Signs the current acks and votes. The next group commit must hold them, and precede their sending.
     pub fn sign_statement(
         &mut self,
         env: &Environment,
@@ -77,7 +76,6 @@ impl StatementSigner {
             acks: lanes.iter().map(Lane::own_ack).collect(),
             ..statement.content().clone()
         });
-        outbox.send_after_commit(Recipient::All, PeerMessage::Statement(statement.clone()));
         statement
     }
 
