@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use dimora_consensus::Event;
 use dimora_sim::adversary::coalition::{
     Lie, Ordering, Receivers, Step, Strategy, Tactic, Term, Voting,
 };
@@ -75,31 +76,42 @@ impl Behavior for KeepView {
 
 /// Replaces the key of the master's primary. One node executes that late, and has accepted further
 /// proposals under the former key. Returns the longest wait, and the rule under which the view ends.
-fn replace_key_of_primary(is_hostile: bool) -> Result<(Duration, Option<Rule>), Violation> {
-    let mut simulation = Simulation::new(SimulationConfig::new(1, 4).with_interval(from_ms(20)));
+fn replace_key_of_primary(
+    seed: u64,
+    is_hostile: bool,
+) -> Result<(Duration, Option<Rule>), Violation> {
+    let mut simulation = Simulation::new(SimulationConfig::new(seed, 4).with_interval(from_ms(20)));
+    // A node that slowed down later would take that for a queue on its links, and lengthen its limits.
+    let primary = simulation.committee().get_master_primary(View(1));
+    for (node, delay) in [(primary, from_ms(100)), (NodeId(3), from_ms(150))] {
+        simulation.start_fault(Fault::SlowCpu { node, delay });
+    }
     simulation.start_load(Load::new(50.0));
     simulation.run_for(from_s(2))?;
     start_cooldown(&mut simulation)?;
-    let primary = simulation.get_master_primary();
+    simulation.run_for(from_s(2))?;
+    assert_eq!(simulation.get_master_primary(), primary);
     if is_hostile {
         simulation.mark_faulty(primary);
         add_behavior(&simulation, primary, KeepView);
     }
-    for (node, delay) in [(primary, from_ms(100)), (NodeId(3), from_ms(150))] {
-        simulation.start_fault(Fault::SlowCpu { node, delay });
-    }
-    simulation.run_for(from_s(2))?;
     let started_at = simulation.now();
     simulation.submit_key_change(primary);
     simulation.run_for(from_s(20))?;
     let rules = list_rules(&simulation);
     assert_eq!(rules.len(), 2, "{rules:?}");
+    // A node that counted the void proposals would wait for their commit, and stop the backups.
+    for (.., event) in &simulation.record().events {
+        if let Event::Complained { view, finding } = event {
+            assert!(finding.transfers_per_s[1] > 0, "view {view}: {finding:?}");
+        }
+    }
     Ok((simulation.get_longest_wait_since(started_at), rules[1]))
 }
 
 #[test]
 fn primary_resigns_if_its_new_key_voids_its_proposals() -> TestResult {
-    let (wait, rule) = replace_key_of_primary(false)?;
+    let (wait, rule) = replace_key_of_primary(1, false)?;
     assert_eq!(rule, Some(Rule::Resignation));
     assert!(wait < from_ms(2500), "{wait:?}");
     Ok(())
@@ -107,8 +119,10 @@ fn primary_resigns_if_its_new_key_voids_its_proposals() -> TestResult {
 
 #[test]
 fn node_that_has_accepted_proposals_under_a_replaced_key_is_no_veto() -> TestResult {
-    let (wait, _) = replace_key_of_primary(true)?;
-    assert!(wait < from_s(5), "{wait:?}");
+    for seed in 1..=4 {
+        let (wait, _) = replace_key_of_primary(seed, true)?;
+        assert!(wait < from_s(5), "seed {seed}: {wait:?}");
+    }
     Ok(())
 }
 
