@@ -13,6 +13,11 @@ use dimora_types::{ClusterFile, NodeId, SecretKey, Submitter};
 use serde::{Deserialize, Serialize};
 
 use crate::config_file::ConfigError;
+use crate::process::get_open_file_limit;
+
+/// Each thread that serves sockets holds four descriptors of the reserve for storage. So under a low limit
+/// on open files, the number of those threads is that for one core per this many files.
+const FILES_PER_CORE: usize = 32;
 
 /// These check over a million signatures per second, which is more than a node can execute.
 const MAX_DEFAULT_VERIFIER_THREAD_COUNT: usize = 16;
@@ -77,6 +82,7 @@ impl NodeConfig {
         let claimed = cluster.with_newer_nodes(cluster.claimed_directory().nodes());
         let node_count = cluster.committee().node_count();
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let socket_core_count = core_count.min(get_open_file_limit() / FILES_PER_CORE);
         Ok(Self {
             listen_address: claimed.nodes()[node.index()].address.clone(),
             peer_addresses: BTreeMap::new(),
@@ -91,8 +97,8 @@ impl NodeConfig {
             machine_scale: derive_machine_scale(core_count),
             catch_up_bytes_per_s: 100 << 20,
             snapshot_lag_bytes: 4 << 30,
-            client_thread_count: derive_client_thread_count(core_count, node_count),
-            link_thread_count: derive_link_thread_count(core_count),
+            client_thread_count: derive_client_thread_count(socket_core_count, node_count),
+            link_thread_count: derive_link_thread_count(socket_core_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),
             verify_interval: Duration::from_millis(3),
             wake_interval: Duration::from_micros(500),
