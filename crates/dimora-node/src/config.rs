@@ -54,9 +54,11 @@ pub struct NodeConfig {
     /// The least time between two rounds of signature checks that are not full. Larger rounds
     /// cost less per signature.
     pub verify_interval: Duration,
-    /// The least time between two wake-ups of the thread that serves the peers. Those that serve the
-    /// banks are on a transfer's path twice instead of six times, and wait twice as long, or four times
-    /// if there are several.
+    /// The least time between two polls of the control connections. The end of a group commit or of an
+    /// execution wakes the core's thread at once.
+    pub core_wake_interval: Duration,
+    /// The least time between two wake-ups of a `links` thread. Those that serve the banks wait twice as
+    /// long, or four times if there are several.
     pub wake_interval: Duration,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,
@@ -101,6 +103,7 @@ impl NodeConfig {
             link_thread_count: derive_link_thread_count(socket_core_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),
             verify_interval: Duration::from_millis(3),
+            core_wake_interval: Duration::from_micros(1500),
             wake_interval: Duration::from_micros(500),
             consensus: derive_consensus_config(core_count, node_count),
             storage: stagger_checkpoints(node, node_count),

@@ -1,8 +1,9 @@
 //! The state that all of a node's threads share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 
 use dimora_consensus::Input;
 use dimora_storage::BlockPreparer;
@@ -57,6 +58,8 @@ pub struct Context {
     pub founding: FoundingGate,
     /// The core's inbox. Each [`CoreEvent`] documents what bounds its number.
     pub core_events: mpsc::UnboundedSender<CoreEvent>,
+    /// Set once the core runs.
+    pub core_thread: OnceLock<Thread>,
 }
 
 impl Context {
@@ -81,6 +84,13 @@ impl Context {
     pub fn send_to_core(&self, event: CoreEvent) {
         // The inbox is closed only while the node stops.
         let _ = self.core_events.send(event);
+    }
+
+    /// Ends the pause between two of the core's polls, for an event that votes or replies wait for.
+    pub fn wake_core(&self) {
+        if let Some(thread) = self.core_thread.get() {
+            thread.unpark();
+        }
     }
 
     pub fn send_input(&self, input: Input) {

@@ -49,7 +49,8 @@ impl Threads {
     /// Runs `main_task` on a new single-threaded runtime until it returns or the node stops. The
     /// runtime's other tasks are then dropped, which closes their sockets.
     ///
-    /// The thread polls its sockets at most once per `wake_interval` unless it has work left. A wake-up
+    /// The thread polls its sockets at most once per `wake_interval` unless it has work left or is unparked.
+    /// A wake-up
     /// costs more than a small message does, so under load one should serve several.
     pub fn spawn_runtime(
         &mut self,
@@ -62,7 +63,7 @@ impl Threads {
             .enable_all()
             .on_thread_park(move || {
                 let mut next_wake_at = next_wake_at.lock();
-                thread::sleep(next_wake_at.saturating_duration_since(Instant::now()));
+                thread::park_timeout(next_wake_at.saturating_duration_since(Instant::now()));
                 *next_wake_at = Instant::now() + wake_interval;
             })
             .thread_name("read")

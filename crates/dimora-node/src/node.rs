@@ -159,6 +159,7 @@ impl Node {
             needs_restart: Default::default(),
             founding: FoundingGate::new(core.is_awaiting_founding()),
             core_events,
+            core_thread: Default::default(),
         });
 
         if is_era_founder {
@@ -203,7 +204,7 @@ impl Node {
             shards: shards.clone(),
         };
         let core_runtime =
-            threads.spawn_runtime("core", config.wake_interval, driver.run(inbox))?;
+            threads.spawn_runtime("core", config.core_wake_interval, driver.run(inbox))?;
         let link_threads = LinkThreads::spawn(&mut threads, &config, core_runtime)?;
 
         spawn_maintenance(

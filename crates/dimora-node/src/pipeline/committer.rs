@@ -48,6 +48,7 @@ pub fn spawn_committer(
                 .iter()
                 .for_each(|envelope| outbound.send(envelope));
             context.send_input(Input::Durable);
+            context.wake_core();
         }
         Ok(writer.close()?)
     })?;

@@ -39,6 +39,7 @@ pub struct Driver {
 impl Driver {
     /// Runs until the core halts.
     pub async fn run(mut self, mut inbox: UnboundedReceiver<CoreEvent>) -> Result<(), NodeError> {
+        self.context.core_thread.get_or_init(std::thread::current);
         let mut events = Vec::with_capacity(MAX_ROUND_EVENT_COUNT);
         let mut status_deadline = Duration::ZERO;
         let timer = tokio::time::sleep(Duration::ZERO);

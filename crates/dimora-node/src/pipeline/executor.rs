@@ -195,6 +195,7 @@ fn seal_block(context: &Context, applied: AppliedBlock) {
     metrics.executed_transfers.inc_by(transfer_count as u64);
     metrics.service.record_block(&executed);
     context.send_to_core(CoreEvent::Executed(executed));
+    context.wake_core();
     applied.entry_counts.wake_polls();
 }
 
