@@ -7,11 +7,16 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use dimora_storage::lower_thread_priority;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::NodeError;
+
+/// The threads that votes and acks wait for. They do little work, and go first when
+/// the cores are full.
+const VOTE_THREAD_NAMES: [&str; 3] = ["core", "commit", "links"];
 
 #[derive(Default)]
 pub struct Threads {
@@ -35,6 +40,9 @@ impl Threads {
         let stop_guard = self.stop_signal.clone().drop_guard();
         let first_failure = self.first_failure.clone();
         let run = move || {
+            if !VOTE_THREAD_NAMES.contains(&name) {
+                lower_thread_priority();
+            }
             let _stop_guard = stop_guard;
             if let Err(error) = work() {
                 tracing::error!(thread = name, %error, "the node stops");

@@ -70,4 +70,5 @@ pub use surviving_copy::SurvivingCopy;
 pub use verify::{
     LedgerReport, VerifyError, VerifyOptions, verify_ledger, verify_ledger_directory,
 };
+pub use worker::lower_thread_priority;
 pub use writer::LogWriter;

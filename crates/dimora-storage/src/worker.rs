@@ -13,6 +13,9 @@ const MAX_QUEUED_JOB_COUNT: usize = 1;
 /// Bounds the memory of [`map_in_parallel`]. More threads would wait for the disk.
 const MAX_PARALLEL_JOB_COUNT: usize = 8;
 
+/// A background thread gets a third of the share of a foreground one, so it is never starved.
+const BACKGROUND_NICE_INCREMENT: i32 = 5;
+
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Dropping a worker waits for its jobs, so none writes to a directory that is opened again.
@@ -23,14 +26,34 @@ pub(crate) struct Worker {
 /// The future result of a job.
 pub(crate) struct JobHandle<T>(Receiver<Result<T>>);
 
+/// Lets the process's other threads run before the calling one, and before those that it starts.
+pub fn lower_thread_priority() {
+    // Only Linux keeps the value per thread. A failure costs latency when the cores are full, and no more.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+    }
+}
+
 impl Worker {
     pub fn start(name: &str, uses_thread: bool) -> Result<Self> {
+        Self::start_with_setup(name, uses_thread, lower_thread_priority)
+    }
+
+    /// For jobs that votes wait for.
+    pub fn start_in_foreground(name: &str, uses_thread: bool) -> Result<Self> {
+        Self::start_with_setup(name, uses_thread, || {})
+    }
+
+    fn start_with_setup(name: &str, uses_thread: bool, set_up_thread: fn()) -> Result<Self> {
         if !uses_thread {
             return Ok(Self { thread: None });
         }
         let (sender, jobs) = sync_channel::<Job>(MAX_QUEUED_JOB_COUNT);
         let builder = thread::Builder::new().name(name.to_owned());
-        let handle = builder.spawn(move || jobs.into_iter().for_each(|job| job()));
+        let handle = builder.spawn(move || {
+            set_up_thread();
+            jobs.into_iter().for_each(|job| job());
+        });
         Ok(Self {
             thread: Some((sender, handle.add_context("start thread", name)?)),
         })

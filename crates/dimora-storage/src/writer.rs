@@ -49,7 +49,7 @@ impl LogWriter {
             segment_bytes: options.segment_bytes,
             has_damage_marker: files.has_damage_marker,
             has_failed: false,
-            sync_worker: Worker::start("storage-sync", options.uses_threads)?,
+            sync_worker: Worker::start_in_foreground("storage-sync", options.uses_threads)?,
         })
     }
 
