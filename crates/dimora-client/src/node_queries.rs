@@ -39,6 +39,17 @@ impl Client {
         }
     }
 
+    /// Returns the nodes that are barred from leading the master, as `node` claims.
+    ///
+    /// # Panics
+    /// If the cluster has no such node.
+    pub async fn get_barred_nodes(&self, node: NodeId) -> Result<Vec<NodeId>, NodeFailure> {
+        match self.query_node(node, NodeQuery::BarredNodes).await? {
+            Answer::BarredNodes(nodes) => Ok(nodes),
+            _ => Err(build_answer_failure()),
+        }
+    }
+
     async fn query_status(
         &self,
         node: NodeId,

@@ -65,6 +65,8 @@ pub enum Input {
     Resign,
     /// The ledger has changed a node's keys. It must precede that block's [`Input::Executed`].
     KeysChanged(Arc<Committee>),
+    /// The nodes that the executed ledger bars from being the master's primary. At a start there are none.
+    BarredNodes(Vec<NodeId>),
     /// The disk holds no block below this height.
     FirstBlockHeight(Height),
     /// While set, a node that needs ranges of blocks fetches none, because the driver fetches a snapshot.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{BankId, PublicKey, RetentionRule, RuleVersion, Timestamp, encode};
+use dimora_types::{BankId, NodeId, PublicKey, RetentionRule, RuleVersion, Timestamp, encode};
 
 use crate::calendar::Calendar;
 use crate::details_keys::DetailsKeys;
@@ -27,6 +27,7 @@ pub(crate) struct Version4State {
     pub command_blocks: Hashed<CommandBlocks>,
     pub debit_suspensions: Hashed<DebitSuspensions>,
     pub auditors: Hashed<BTreeSet<PublicKey>>,
+    pub barred_nodes: BTreeSet<NodeId>,
 }
 
 impl Version4State {
@@ -37,6 +38,7 @@ impl Version4State {
             (self.unguarded_banks).compute_digest("dimora/unguarded-banks/1"),
             &self.retention_rule,
             self.auditors.compute_digest("dimora/auditors/1"),
+            &self.barred_nodes,
             self.permanent.compute_digest(),
             self.details_keys.compute_digest(),
         ))
@@ -72,6 +74,11 @@ impl Ledger {
     /// The keys that may read the outcome stream, besides the operators'.
     pub fn auditors(&self) -> &BTreeSet<PublicKey> {
         &self.version_4.auditors
+    }
+
+    /// The nodes that the operators have barred from being the master's primary.
+    pub fn barred_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.version_4.barred_nodes
     }
 
     pub fn get_retention_rule(&self) -> RetentionRule {

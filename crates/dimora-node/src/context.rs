@@ -32,6 +32,8 @@ pub struct Context {
     pub directory: RwLock<Arc<Directory>>,
     /// The auditors' keys after the last executed block.
     pub auditors: RwLock<BTreeSet<PublicKey>>,
+    /// The nodes that are barred from leading after the last executed block.
+    pub barred_nodes: RwLock<BTreeSet<NodeId>>,
     /// True if `node.toml` asks to delete old blocks.
     pub is_pruning: bool,
     /// What the retention rule after the last executed block lets this node delete.
@@ -74,6 +76,15 @@ impl Context {
     pub fn get_agreed_height(&self) -> Height {
         let replied_height = self.replied_height.load(Ordering::Relaxed);
         replied_height.max(self.get_status().get_final_height())
+    }
+
+    /// Informs the core if `nodes` differ from the barred nodes so far.
+    pub fn update_barred_nodes(&self, nodes: &BTreeSet<NodeId>) {
+        if *self.barred_nodes.read() != *nodes {
+            tracing::info!(?nodes, "the nodes that are barred from leading");
+            self.barred_nodes.write().clone_from(nodes);
+            self.send_input(Input::BarredNodes(nodes.iter().copied().collect()));
+        }
     }
 
     /// Returns true for the current key of a member or an auditor.

@@ -140,6 +140,7 @@ impl Node {
             preparer: store.executor.get_preparer(),
             directory: directory.into(),
             auditors: store.executor.ledger().auditors().clone().into(),
+            barred_nodes: Default::default(),
             is_pruning: matches!(config.retention, Retention::Prune { .. }),
             pruning_permission: retention_rule.get_permission(node).into(),
             current_nodes: watch::Sender::new(current_nodes),
@@ -162,6 +163,7 @@ impl Node {
             core_thread: Default::default(),
         });
 
+        context.update_barred_nodes(store.executor.ledger().barred_nodes());
         if is_era_founder {
             context.send_input(Input::FoundingAuthorized);
         }

@@ -19,7 +19,7 @@ use crate::entry_poll::{AccountTail, EntryPoll};
 use crate::evidence::{Attestation, Evidence};
 use crate::founding::{Founding, FoundingState};
 use crate::hash::Digest;
-use crate::ids::{BankId, Height, Timestamp, View};
+use crate::ids::{BankId, Height, NodeId, Timestamp, View};
 use crate::ledger_query::{LedgerAnswer, LedgerQuery, StreamQuery};
 use crate::link_status::LinkStatus;
 use crate::outcome::MAX_CURRENCY_COUNT;
@@ -112,6 +112,8 @@ pub enum NodeQuery {
     Stream(StreamQuery),
     /// Open to any key: the quality of the node's links to the peers that it is connected to.
     Links,
+    /// Open to any key: the nodes that the last executed block bars from leading the master.
+    BarredNodes,
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -187,6 +189,7 @@ pub enum Answer {
         #[borsh(deserialize_with = "decode_list::<MAX_CURRENCY_COUNT, _>")] Vec<AccountTail>,
     ),
     Links(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] Vec<LinkStatus>),
+    BarredNodes(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] Vec<NodeId>),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

@@ -122,7 +122,9 @@ fn describe_rule(rule: Rule) -> String {
             "it made no progress before the timeout while a quorum was responsive".into()
         }
         Rule::Misbehavior => "it signed two contradictory messages, which are the proof".into(),
-        Rule::Handover => "its owner signed a request to hand over".into(),
+        Rule::Handover => {
+            "it handed over at its owner's request, or because it was barred or far behind".into()
+        }
         Rule::Deadline => format!("it left a certified batch uncommitted for {DEADLINE:?} or more"),
         Rule::Resignation => "it could not go on in its view, and resigned".into(),
         Rule::Mixed => "a quorum complained, but no f+1 nodes under the same rule".into(),

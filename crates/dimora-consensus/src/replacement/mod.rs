@@ -5,6 +5,7 @@
 //! (`observations.rs`), polls them (`monitor.rs`), and turns 2f+1 nodes' findings into a vote.
 
 mod backups;
+mod bars;
 mod complaints;
 mod endorsements;
 mod master_stall;
@@ -47,6 +48,7 @@ pub struct Replacement {
     backup_lags: Vec<ConditionTimer<Vec<Height>>>,
     /// Runs while this node, as the master's primary, lacks a certificate that its chain needs.
     unproven_timer: ConditionTimer<()>,
+    barred_nodes: Vec<NodeId>,
 }
 
 impl Replacement {
@@ -62,6 +64,7 @@ impl Replacement {
             master_stall: MasterStall::new(node_count),
             backup_lags: vec![ConditionTimer::default(); env.committee.instance_count()],
             unproven_timer: ConditionTimer::default(),
+            barred_nodes: Vec::new(),
         }
     }
 

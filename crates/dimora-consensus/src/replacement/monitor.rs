@@ -35,6 +35,7 @@ impl Replacement {
         self.monitor_master(env, conditions, agreement, peers, outbox);
         self.monitor_backups(env, agreement, peers, outbox);
         self.resign_if_chain_is_unprovable(env, agreement, lanes, outbox);
+        self.leave_barred_view(env, agreement, outbox);
         self.proofs.repeat_proof(env, agreement.get_view(), outbox);
         self.resign_if_proposal_is_stale(env, agreement, peers, outbox);
     }

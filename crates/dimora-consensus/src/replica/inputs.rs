@@ -31,6 +31,7 @@ impl Replica {
             Input::Resign => {
                 (self.replacement).resign(&self.env, &mut self.agreement, &mut self.outbox)
             }
+            Input::BarredNodes(nodes) => self.replacement.set_barred_nodes(nodes),
             Input::KeysChanged(committee) => self.handle_keys_changed(committee),
             Input::FirstBlockHeight(height) => self.first_block_height = height,
             Input::PauseCatchUp(is_paused) => self.synchronizer.set_paused(is_paused),

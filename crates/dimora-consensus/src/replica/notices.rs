@@ -66,6 +66,7 @@ impl Replica {
                     agreement,
                     outbox,
                 );
+                replacement.leave_barred_view(env, agreement, outbox);
                 // The peers' locks in the new view wait for this node to confirm their keys in that view.
                 if instance.is_master() {
                     self.send_progress();

@@ -230,6 +230,10 @@ impl QuerySession {
                 let links = context.metrics.links.list_links(std::time::Instant::now());
                 Ok(Some(Answer::Links(links)))
             }
+            NodeQuery::BarredNodes => {
+                let nodes = context.barred_nodes.read().iter().copied().collect();
+                Ok(Some(Answer::BarredNodes(nodes)))
+            }
             NodeQuery::FoundingState => {
                 Ok(Some(Answer::FoundingState(context.get_founding_state())))
             }

@@ -169,6 +169,7 @@ impl SerialStage {
         if *context.auditors.read() != *executor.ledger().auditors() {
             *context.auditors.write() = executor.ledger().auditors().clone();
         }
+        context.update_barred_nodes(executor.ledger().barred_nodes());
         let rule = executor.ledger().get_retention_rule();
         *context.pruning_permission.write() = rule.get_permission(context.node);
         (context.command_inbox).record_block(executor, preparation.block());

@@ -321,6 +321,7 @@ impl Simulation {
         if !self.hosts[host].is_faulty {
             self.history.check_header(self.hosts[host].node, &header)?;
         }
+        self.report_barred_nodes(host);
         if self.refresh_keys(host) {
             self.deliver_input(host, Input::Executed(header));
         }

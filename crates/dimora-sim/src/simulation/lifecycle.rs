@@ -294,6 +294,7 @@ impl Simulation {
         });
         self.start_service(index);
         self.start_fetcher(index);
+        self.report_barred_nodes(index);
         let base_height = self.committee.era().record.base_height();
         if self.config.is_founding_automatic && self.history.height() == base_height {
             self.deliver_input(index, Input::FoundingAuthorized);

@@ -6,6 +6,7 @@
 
 mod audit;
 mod backups;
+mod bars;
 mod clients;
 mod driver;
 mod eras;
@@ -76,6 +77,7 @@ enum Step {
 
 pub struct Simulation {
     config: SimulationConfig,
+    has_submitted_bar: bool,
     cluster: ClusterFile,
     committee: Arc<Committee>,
     now: Duration,
@@ -119,6 +121,7 @@ impl Simulation {
         let committee = Arc::new(cluster.committee().clone());
         let mut random = Random::new(config.seed);
         let mut simulation = Self {
+            has_submitted_bar: false,
             now: Duration::ZERO,
             queue: EventQueue::default(),
             network: Network::new(config.topology.clone(), random.fork_stream()),

@@ -7,8 +7,8 @@ use clap::{Args, Subcommand};
 use dimora_client::is_registered_alias;
 use dimora_gateway::import::normalize_reference;
 use dimora_types::{
-    AdminAction, Amount, Bank, BankId, Directory, Height, Label, Money, MoneyError, NodeId,
-    OperatorSet, PublicKey, Reference, Revocation, View,
+    AdminAction, AdminError, Amount, Bank, BankId, Directory, Height, Label, Money, MoneyError,
+    NodeId, OperatorSet, PublicKey, Reference, Revocation, View,
 };
 
 use super::batch_file::BatchOptions;
@@ -135,6 +135,12 @@ pub enum ActionOptions {
         #[arg(long, value_name = "HOST:PORT")]
         address: Label,
     },
+    /// Bar a node from being the master's primary; at most f nodes can be barred
+    #[command(after_help = format_example!("bar-node --node 3"))]
+    BarNode(NodeOptions),
+    /// Let a barred node be the master's primary again
+    #[command(after_help = format_example!("unbar-node --node 3"))]
+    UnbarNode(NodeOptions),
     /// Set how many records the ledger keeps for good for transfers without a date
     #[command(after_help = format_example!("set-marker-limit --limit 100000000000"))]
     SetMarkerLimit {
@@ -157,6 +163,23 @@ pub struct BankOptions {
     /// The bank's name, BIC or member id
     #[arg(long)]
     pub bank: String,
+}
+
+#[derive(Args)]
+pub struct NodeOptions {
+    /// The node's index in the cluster file
+    #[arg(long)]
+    node: u8,
+}
+
+impl NodeOptions {
+    fn build_bar_action(self, directory: &Directory, is_barred: bool) -> Result<AdminAction> {
+        let node = NodeId(self.node);
+        if node.index() >= directory.nodes().entries().len() {
+            return Err(AdminError::UnknownNode(node).into());
+        }
+        Ok(AdminAction::SetNodeBar { node, is_barred })
+    }
 }
 
 #[derive(Args)]
@@ -309,6 +332,8 @@ impl ActionOptions {
                 node: NodeId(node),
                 address,
             },
+            Self::BarNode(options) => options.build_bar_action(directory, true)?,
+            Self::UnbarNode(options) => options.build_bar_action(directory, false)?,
             Self::RegisterAuditor(AuditorOptions { public_key }) => {
                 directory.check_new_key(&public_key)?;
                 AdminAction::RegisterAuditor { public_key }

@@ -23,6 +23,10 @@ pub fn get_action_name(action: &AdminAction) -> &'static str {
         AdminAction::SetNodeKey { .. } => "set-node-key",
         AdminAction::RevokeNodeKey { .. } => "revoke-node-key",
         AdminAction::SetNodeAddress { .. } => "set-node-address",
+        AdminAction::SetNodeBar {
+            is_barred: true, ..
+        } => "bar-node",
+        AdminAction::SetNodeBar { .. } => "unbar-node",
         AdminAction::SetMarkerLimit { .. } => "set-marker-limit",
         AdminAction::SetRetention(_) => "set-retention",
         AdminAction::SetCutOff(_) => "set-cut-off",
@@ -161,6 +165,10 @@ fn format_action(action: &AdminAction, format_bank: impl Fn(&BankId) -> String) 
         AdminAction::SetNodeAddress { node, address } => {
             format!("set the address of node {node} to {address}")
         }
+        AdminAction::SetNodeBar { node, is_barred } => match is_barred {
+            true => format!("bar node {node} from leading"),
+            false => format!("let node {node} lead again"),
+        },
         AdminAction::SetMarkerLimit { limit } => format!("set the limit on markers to {limit}"),
         AdminAction::Batch(_) if action.is_redacted() => "a batch".to_owned(),
         AdminAction::Batch(_) => format!("a batch of {} actions", action.list_actions().count()),

@@ -1,5 +1,6 @@
 //! `dimora status`: asks every node for its status.
 
+mod bars;
 mod claims;
 mod links;
 mod report;
@@ -60,6 +61,7 @@ impl Command {
             let is_last = self.wait.is_none_or(|wait| started_at.elapsed() >= wait);
             if (is_complete && comparison.is_ok()) || is_last {
                 comparison?;
+                report.barred_nodes = bars::fetch_barred_nodes(&client, &report.nodes).await;
                 if self.links {
                     report.links = Some(links::fetch_links(&client, &report.nodes).await);
                 }

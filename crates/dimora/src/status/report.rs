@@ -29,6 +29,8 @@ pub struct StatusReport {
     /// `None` if no node answers.
     pub view: Option<View>,
     pub master_primary: Option<NodeId>,
+    /// The nodes that may not be the master's primary. Only `dimora status` asks for them.
+    pub barred_nodes: Vec<NodeId>,
     pub block_height: Option<Height>,
     pub ledger_time: Option<String>,
     pub rates: Option<TransferRates>,
@@ -179,6 +181,7 @@ impl StatusReport {
             worst_banks: worst_banks.collect(),
             problems: list_problems(answers),
             links: None,
+            barred_nodes: Vec::new(),
         }
     }
 }

@@ -91,6 +91,10 @@ impl StatusReport {
         if let (Some(view), Some(primary)) = (self.view, self.master_primary) {
             writeln!(formatter, "Master    node {primary}, view {view}")?;
         }
+        if !self.barred_nodes.is_empty() {
+            let nodes = format_nodes(&self.barred_nodes);
+            writeln!(formatter, "Barred    node {nodes} may not lead the master")?;
+        }
         if let (Some(height), Some(time)) = (self.block_height, &self.ledger_time) {
             writeln!(formatter, "Ledger    block {height} at {time}")?;
         }

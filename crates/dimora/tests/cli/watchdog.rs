@@ -1,8 +1,9 @@
 use dimora_types::*;
 use dimora_watchdog::EvidenceFile;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use crate::admin::execute_command;
 use crate::fixture::{Fixture, wait_until};
 
 /// Returns copies of `value`, each with one number or string altered.
@@ -145,4 +146,32 @@ fn unconfirmed_evidence_verifies() {
     fixture.write_file("evidence.json", &serde_json::to_string(&file).unwrap());
     let run = fixture.run("verify evidence evidence.json --cluster cluster.toml --json");
     assert_eq!(run.expect_json(0)["verdict"]["rule"], "unconfirmed");
+}
+
+#[test]
+fn barred_node_hands_over_and_stays_barred_after_a_restart() {
+    let fixture = Fixture::start_cluster(4);
+    let primary = fixture.get_status()["master_primary"].as_u64().unwrap();
+    execute_command(&fixture, &format!("bar-node --node {primary}")).expect_code(0);
+    wait_until("the barred node has handed over", || {
+        let status = fixture.get_status();
+        status["master_primary"] != primary && status["barred_nodes"] == json!([primary])
+    });
+    let second_bar = execute_command(&fixture, &format!("bar-node --node {}", (primary + 1) % 4));
+    assert!(second_bar.expect_code(1).stdout.contains("at most 1 nodes"));
+
+    fixture.run("local stop --dir .").expect_code(0);
+    fixture.run("local start --dir .").expect_code(0);
+    let text = fixture
+        .run("status --cluster cluster.toml")
+        .expect_code(0)
+        .stdout;
+    assert!(
+        text.contains(&format!("Barred    node {primary} ")),
+        "{text}"
+    );
+    execute_command(&fixture, &format!("unbar-node --node {primary}")).expect_code(0);
+    wait_until("the bar is lifted", || {
+        fixture.get_status()["barred_nodes"] == json!([])
+    });
 }

@@ -1,6 +1,7 @@
 //! A slow or hostile primary is replaced with evidence, and a correct one stays (P3, P4).
 
 mod backups;
+mod bars;
 mod complaints;
 mod evidence;
 pub mod framing;
