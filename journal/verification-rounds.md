@@ -34,7 +34,7 @@ shares, and half of the cost is the square root for R, which no size reduces. Th
 **The cost in latency**, together with the client threads, in three runs each. With 13 nodes on the reference network, p50 is 191 to 192 ms before and after at 2,500/s,
 and 202 to 208 against 201 to 210 ms at 40,000/s. With 4 nodes on loopback at 120,000/s it rises from 38 to 40 ms to 43 to 44, for 7% less time in `verify`.
 
-## SIMD, measured and not merged
+## SIMD
 
 commonware-cryptography-curve25519 2026.10 detects AVX-512 IFMA at run time. ed25519-simd 0.1 needs it at compile time, so one binary cannot serve all processors.
 The first takes, on the core and the signers of the first table:
@@ -47,5 +47,16 @@ It verifies only messages that start with a namespace's length. The trial sets t
 has, and gives all others to today's verifier. Both agreed with the single check on the 196 cases of ZIP-215, on torsion, on every flipped bit and on rounds of up to 1,100.
 In a cluster of 4 nodes at 20,000/s on a busy host, `verify` took 5.4, 4.3 and 4.1 µs per request and node, against 5.8, 6.0 and 5.5.
 
-The trial is commit f0dcf87, which is in the history without its changes. It is not merged because its gain in capacity is not measured: the quiet host has no IFMA. It also adds 55 crates, with an interface that its authors call alpha, and turns
-on sha2's `zeroize`, which costs about 5 ns per hash. The tag 7 is free to change only until the next release.
+The trial, commit f0dcf87, was at first left out: the quiet host has no IFMA, it adds 45 crates to the node, and its authors call the interface alpha. Then 13 separate machines
+with IFMA showed `verify` as a node's largest cost, with half of it in the square root for R, and it was merged.
+
+| `verify`, µs per transfer | before | after |
+|---|---|---|
+| on one of 13 machines with IFMA, at 250,000/s and then 350,000/s, single runs with other changes between them | 5.2 | 2.7 |
+| on all of 4 nodes on a host without AVX-512, at 200,000/s, alternating | 24.3, 24.2, 26.6 | 24.7, 26.0, 26.9 |
+
+- Only a false acceptance could do harm, since a failed round is checked again by the scalar code. The library's authors compare it with ed25519-consensus by fuzzing, and its versions are pinned.
+- Only the node depends on it. A bank's program does not.
+- The zeroed byte leaves 248 bits of the digest. A client could instead draw nonces until the digest's first byte is below 32, which is a valid namespace length and needs no change of format.
+  That hashes each request eight times.
+- Without IFMA the square root remains: curve25519-dalek 5 cannot build a point from both coordinates.
