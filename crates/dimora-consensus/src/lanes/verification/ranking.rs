@@ -1,7 +1,7 @@
 //! Ranks the nodes as verifiers of each lane. The first f+1 that vote verify it.
 //!
 //! An ack from the owner's region or from the master primary's reaches that primary without a detour,
-//! so those regions come first, and among equals the node with the least load. Only a node that would
+//! so those regions come first, and in each the node with the least load. Only a node that would
 //! exceed the load limit gives way to a more distant one.
 //!
 //! The rankings depend only on what all nodes agree on. A node that disagrees costs a substitute.
@@ -44,7 +44,9 @@ pub fn rank_verifiers(committee: &Committee, primary: NodeId, rates: &[u64]) -> 
             candidates.sort_by_key(|(node, location)| {
                 let load = loads[node.index()];
                 let excess = (load + rate).saturating_sub(load_limit);
-                (excess, *location, load)
+                // Elsewhere the least loaded nodes can be the most distant, so the order stays.
+                let is_near = *location != Location::Elsewhere;
+                (excess, *location, is_near.then_some(load))
             });
         }
         let peers = candidates.into_iter().map(|(node, _)| node);
@@ -145,6 +147,15 @@ mod tests {
                     assert!(ranking[..near_count.min(5)].iter().all(is_near));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn below_the_limit_the_rates_do_not_move_a_lane_to_another_distant_node() {
+        let committee = create_committee(REFERENCE_REGIONS);
+        let [idle, busy] = [[0; 13], SHARES].map(|it| rank_verifiers(&committee, NodeId(0), &it));
+        for owner in 0..4 {
+            assert_eq!(busy[owner][4], idle[owner][4]);
         }
     }
 
