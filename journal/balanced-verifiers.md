@@ -29,6 +29,18 @@ The rates are 5 to 10 s old, and a node that has just started has none for as lo
 `node_that_has_accepted_proposals_under_a_replaced_key_is_no_veto`, had a wait of 5.3 s against its limit of 5 s, once its slow node was a verifier. That was not traced.
 Such a primary now keeps the lanes under 1,000 requests/s, where it saves a detour. The known issue stays, because its overload ends before any rate is measured.
 
+**On 13 real nodes** on one host without AVX-512, with the reference network and 40,000 presigned requests/s for 14 s. The versions alternated, and the new one has the client's changes too.
+The generators were 1.4 to 3.0 ms late at p99.
+
+| | p50, ms | p99, ms | `verify` on all nodes, µs per request | on the busiest node, % of a core |
+|---|---|---|---|---|
+| before | 223, 206, 207 | 258, 227, 230 | 104, 100, 100 | 54, 53, 54 |
+| after | 209, 207, 208 | 241, **246, 243** | 103, 100, 102 | 51, 51, 54 |
+
+The host withheld processor time in the first run. Below the limit the balance changes little, as intended, and the substitutes by lag cost nothing visible. But p99 rose by 15 ms.
+The lanes of the primary's region need one verifier elsewhere, and took the least loaded node, which is in the most distant region: its nodes' share rose. Outside the two regions
+the fixed order now decides, until a node reaches the limit. That correction has a unit test, and was not measured again. No run on real nodes has exceeded the limit.
+
 ## Substitutes
 
 | case, simulated | before | after |
