@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
-    BankId, Digest, Hasher, RuleVersion, Timestamp, Transfer, TransferId, TransferKey,
+    BankId, Digest, Hasher, ItemTag, RuleVersion, Timestamp, Transfer, TransferId, TransferKey,
     TransferPosition, read_if_flagged, write_if_present,
 };
 
@@ -25,9 +25,49 @@ pub(crate) struct PendingTransfer {
     pub position: Option<TransferPosition>,
     /// It is 0 before rule version 3, whose encodings lack it.
     pub segment: SegmentId,
+    /// Absent if the transfer was reserved before rule version 4, whose encodings lack it.
+    pub record: Option<RecordSummary>,
 }
 
-/// The encoding of the payer, the [`PendingTransfer`] and its segment. It takes about 110 bytes, a
+/// What the end of a reservation needs of its record, which may be on disk by then.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RecordSummary {
+    pub retain_until: Timestamp,
+    /// That of the record's fingerprint.
+    pub tag: Option<ItemTag>,
+}
+
+/// A byte that is 1 without a tag and 2 with one, `retain_until` and the tag. It is zeros for no summary.
+const SUMMARY_BYTES: usize = 1 + size_of::<Timestamp>() + size_of::<ItemTag>();
+
+impl RecordSummary {
+    fn append_encoding(summary: Option<Self>, buffer: &mut Vec<u8>) {
+        let end = buffer.len() + SUMMARY_BYTES;
+        if let Some(Self { retain_until, tag }) = summary {
+            ((1 + u8::from(tag.is_some()), retain_until).serialize(buffer))
+                .and_then(|()| write_if_present(tag.as_ref(), buffer))
+                .expect("writing to a Vec cannot fail");
+        }
+        buffer.resize(end, 0);
+    }
+
+    pub fn read(reader: &mut &[u8]) -> io::Result<Option<Self>> {
+        let (form, retain_until, tag): (u8, Timestamp, [u8; 8]) =
+            BorshDeserialize::deserialize(reader)?;
+        let tag = match (form, tag) {
+            (0, [0, 0, 0, 0, 0, 0, 0, 0]) if retain_until.0 == 0 => return Ok(None),
+            (1, [0, 0, 0, 0, 0, 0, 0, 0]) => None,
+            (2, bytes) => Some(ItemTag::try_from_slice(&bytes)?),
+            _ => {
+                let message = format!("a pending transfer has an invalid summary of form {form}");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        };
+        Ok(Some(Self { retain_until, tag }))
+    }
+}
+
+/// The encoding of the payer, the [`PendingTransfer`], its segment and its summary. It takes about 110 bytes, a
 /// third of the decoded form, and the hash and the snapshots read it as it is.
 #[derive(Clone, Debug)]
 pub(crate) struct StoredPending(Arc<[u8]>);
@@ -38,6 +78,7 @@ impl StoredPending {
         buffer.clear();
         ((payer, pending, pending.segment).serialize(buffer))
             .expect("writing to a Vec cannot fail");
+        RecordSummary::append_encoding(pending.record, buffer);
         Self(buffer[..].into())
     }
 
@@ -56,26 +97,34 @@ impl StoredPending {
         let transfer = Transfer::take_trusted(reader).expect(ENCODED);
         let mut pending = PendingTransfer::read_rest(transfer, reader).expect(ENCODED);
         pending.segment = SegmentId::deserialize(reader).expect(ENCODED);
+        pending.record = RecordSummary::read(reader).expect(ENCODED);
         pending
     }
 
     /// Returns what a snapshot of `version` holds.
     pub fn get_encoding(&self, version: RuleVersion) -> &[u8] {
-        let segment_offset = self.0.len() - size_of::<SegmentId>();
+        let summary_offset = self.0.len() - SUMMARY_BYTES;
+        let segment_offset = summary_offset - size_of::<SegmentId>();
         match version {
             RuleVersion::V1 => &self.0[size_of::<BankId>()..segment_offset],
             RuleVersion::V2 => &self.0[..segment_offset],
-            RuleVersion::V3 | RuleVersion::V4 => &self.0,
+            RuleVersion::V3 => &self.0[..summary_offset],
+            RuleVersion::V4 => &self.0,
         }
     }
 
-    /// It covers the segment unless that is 0, and not the payer.
+    /// It covers all but the payer. A transfer that an earlier rule version could hold has the digest
+    /// that it had then.
     pub fn compute_digest(&self) -> Digest {
         let content = &self.0[size_of::<BankId>()..];
-        match content.strip_suffix(&[0; size_of::<SegmentId>()]) {
-            Some(content) => Hasher::new("dimora/pending/1").add_bytes(content).finish(),
-            None => Hasher::new("dimora/pending/2").add_bytes(content).finish(),
-        }
+        let (domain, content) = match content.strip_suffix(&[0; SUMMARY_BYTES]) {
+            None => ("dimora/pending/4", content),
+            Some(content) => match content.strip_suffix(&[0; size_of::<SegmentId>()]) {
+                None => ("dimora/pending/2", content),
+                Some(content) => ("dimora/pending/1", content),
+            },
+        };
+        Hasher::new(domain).add_bytes(content).finish()
     }
 }
 
@@ -103,6 +152,7 @@ impl PendingTransfer {
             reserved_at,
             expires_at,
             segment: Default::default(),
+            record: None,
         })
     }
 }

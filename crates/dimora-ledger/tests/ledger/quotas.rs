@@ -79,6 +79,21 @@ fn a_block_expires_a_bounded_number_and_payers_take_turns() {
 }
 
 #[test]
+fn a_block_expires_fewer_reservations_if_they_have_guards() {
+    let mut fixture = Fixture::new();
+    let mut reservation = build_short_reservation(&fixture, 2);
+    reservation.repeat_checks.guards[0] = Some(Guard::new("key", "value", GuardMode::OnSuccess));
+    assert_eq!(send_copies(&mut fixture, 1, 0..1000, &reservation), Pending);
+    fixture.advance_time(SECOND);
+    fixture.execute_block(Vec::new());
+    let expired_count = MAX_BLOCK_EXPIRY_COUNT.div_ceil(1 + dimora_ledger::EXPIRY_LOOKUP_WEIGHT);
+    assert_eq!(
+        fixture.get_account(1).reserved.0 as usize,
+        1000 - expired_count
+    );
+}
+
+#[test]
 fn an_overdue_reservation_is_expired_for_whoever_asks() {
     let count = 3 * MAX_BLOCK_EXPIRY_COUNT as u128;
     let mut fixture = reserve_many(count as usize);

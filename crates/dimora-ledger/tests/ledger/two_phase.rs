@@ -189,3 +189,43 @@ fn a_payer_has_a_fixed_limit_on_pending_transfers_until_rule_version_4() {
     };
     assert_eq!(fixture.send_transfer(1, &further).status, Pending);
 }
+
+#[test]
+fn the_end_of_a_reservation_needs_no_stored_record_and_keeps_its_fingerprint_and_retention() {
+    for is_tagged in [false, true] {
+        let mut fixture = Fixture::new();
+        let transfer = Transfer {
+            is_two_phase: true,
+            reference: "invoice 7".parse().unwrap(),
+            ..fixture.build_transfer(1, 2, 5)
+        };
+        let operation = Operation::Transfers(vec![transfer.clone()]);
+        fixture.execute_request(match is_tagged {
+            true => fixture.cluster.sign_call(BankId(1), 0, &operation),
+            false => (fixture.cluster).sign_request(Submitter::Bank(BankId(1)), &operation),
+        });
+        let key = build_key(1, 1);
+        let first_record = fixture.store.records[&key];
+        let later_copy = Transfer {
+            created_at: fixture.time.saturating_add(Duration::from_secs(5 * 3600)),
+            ..transfer
+        };
+        assert_eq!(fixture.send_transfer(1, &later_copy).status, Pending);
+        fixture.restart();
+        let extended = fixture.store.records.remove(&key).unwrap();
+        assert!(extended.retain_until > first_record.retain_until);
+
+        let acceptance = Resolution {
+            key,
+            decision: Decision::Accept,
+            created_at: fixture.time,
+        };
+        fixture.execute_operation(2, Operation::Resolve(vec![acceptance]));
+        let expected = TransferRecord {
+            status: Settled,
+            height: fixture.ledger.height(),
+            ..extended
+        };
+        assert_eq!(fixture.store.records[&key], expected);
+    }
+}
