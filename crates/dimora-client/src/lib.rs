@@ -67,7 +67,7 @@ pub use client::{Client, Verified, read_wall_clock};
 pub use config::ClientConfig;
 pub use context::ClusterContext;
 pub use cursor::{Cursor, InvalidCursor};
-pub use details::{DetailsContent, DetailsKeyring, Payment, UnreadableDetails};
+pub use details::{DetailsContent, DetailsKeyring, NoteCipher, Payment, UnreadableDetails};
 pub use dimora_dispatch::{ClientStatistics, NodeFailure, NodeFailures, SlowNodeReport};
 pub use error::{ClientError, ClientErrorKind};
 pub use feed::{Credit, CreditFeed, FeedEvent};

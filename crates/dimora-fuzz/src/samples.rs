@@ -174,6 +174,7 @@ pub fn build_requests() -> Vec<Arc<SignedRequest>> {
             ],
             customer_digest: (id == 3).then_some(7),
         },
+        note: (PayerNote::new(b"TP-1").filter(|_| id == 1)).map(Arc::new),
         ..Transfer::new(id.into(), BankId(2), Amount(1250), Currency::EUR, TIME)
     };
     let key = TransferKey {

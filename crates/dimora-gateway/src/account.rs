@@ -108,6 +108,9 @@ pub struct Entry {
     pub direction: &'static str,
     #[schema(value_type = String, format = "uuid")]
     pub id: TransferId,
+    /// In a debit, the text from which `id` derives, if it has at most 64 bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text_id: Option<String>,
     pub counterparty: Option<String>,
     pub amount: String,
     pub currency: String,
@@ -158,6 +161,7 @@ impl From<ResolvedEntry> for Entry {
             kind: entry.kind.as_str(),
             direction: format_direction(entry.direction),
             id: entry.id,
+            text_id: resolved.text_id,
             counterparty: resolved.counterparty.map(|bank| bank.name.to_string()),
             amount: entry.amount.format(entry.currency),
             currency: entry.currency.to_string(),

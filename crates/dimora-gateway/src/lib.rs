@@ -8,6 +8,7 @@ pub mod export;
 pub mod feed;
 pub mod guards;
 pub mod http;
+mod id_note;
 pub mod import;
 mod message_id;
 pub mod redating;

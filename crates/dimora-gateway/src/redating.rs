@@ -13,11 +13,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_client::{Client, ClientError, DetailsKeyring, Payment, Verified};
+use dimora_client::{Client, ClientError, DetailsKeyring, NoteCipher, Payment, Verified};
 use dimora_types::{
-    BankId, ClusterFile, ConflictReason, Height, RejectReason, Timestamp, Transfer, TransferResult,
-    TransferStatus, UnknownReason, compute_ciphertext_length, count_fitting_lengths, is_bic,
-    measure_encoded_len,
+    BankId, ClusterFile, ConflictReason, Height, PayerNote, RejectReason, Timestamp, Transfer,
+    TransferResult, TransferStatus, UnknownReason, compute_ciphertext_length,
+    count_fitting_lengths, is_bic, measure_encoded_len,
 };
 
 use crate::account::read_suspension;
@@ -41,6 +41,8 @@ pub struct AmendableTransfer {
     pub transfer: Transfer,
     /// The plaintext of its customer details. Each request seals them anew.
     pub details: Option<Arc<[u8]>>,
+    /// The plaintext of its note.
+    pub(crate) note: Option<PayerNote>,
     /// True if its creation time is only an upper bound, and no order to wait.
     pub is_due: bool,
     /// True if it may repeat a transfer that has no digest, since its own has only a day.
@@ -55,6 +57,7 @@ impl AmendableTransfer {
         Self {
             transfer,
             details: None,
+            note: None,
             is_due: false,
             is_digest_optional: false,
             has_bic: is_bic(&payee_alias.to_ascii_uppercase()),
@@ -67,12 +70,17 @@ impl AmendableTransfer {
         let details_length = (self.details.as_ref()).map_or(0, |details| {
             MAX_DETAILS_HEADER_BYTES + compute_ciphertext_length(details.len() + reference_length)
         });
-        measure_encoded_len(&self.transfer) + details_length
+        let note_length = self.note.as_ref().map_or(0, measure_encoded_len);
+        measure_encoded_len(&self.transfer) + details_length + note_length
     }
 
-    fn build_payment(&self, amendment: Option<Transfer>) -> Payment {
+    fn build_payment(&self, amendment: Option<Transfer>, cipher: Option<&NoteCipher>) -> Payment {
+        let mut transfer = amendment.unwrap_or_else(|| self.transfer.clone());
+        if let Some((cipher, note)) = cipher.zip(self.note) {
+            transfer.note = Some(cipher.apply_keystream(transfer.id, note).into());
+        }
         Payment {
-            transfer: amendment.unwrap_or_else(|| self.transfer.clone()),
+            transfer,
             details: self.details.clone(),
         }
     }
@@ -161,15 +169,16 @@ pub async fn send_transfer_with_redating(
     item: AmendableTransfer,
 ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
     let client = keyring.client();
+    let cipher = item.note.and_then(|_| keyring.create_note_cipher());
     let answer = keyring
-        .send_payments(vec![item.build_payment(None)])
+        .send_payments(vec![item.build_payment(None, cipher.as_ref())])
         .await?;
     let times = RedatingTimes::read(client, &answer.value, answer.receipt.time()).await;
     match item.build_amendment(&answer.value[0], times, &client.cluster()) {
         None => Ok(answer),
         amendment => {
             keyring
-                .send_payments(vec![item.build_payment(amendment)])
+                .send_payments(vec![item.build_payment(amendment, cipher.as_ref())])
                 .await
         }
     }
@@ -196,7 +205,12 @@ pub(crate) async fn send_transfers_with_redating(
     items: Vec<AmendableTransfer>,
 ) -> CallResults {
     let client = keyring.client();
-    let payments = items.iter().map(|item| item.build_payment(None)).collect();
+    let first_note = items.iter().find_map(|item| item.note);
+    let cipher = first_note.and_then(|_| keyring.create_note_cipher());
+    let payments = items
+        .iter()
+        .map(|item| item.build_payment(None, cipher.as_ref()))
+        .collect();
     let first_answer = match keyring.send_payments(payments).await {
         Ok(answer) => answer,
         Err(error) => {
@@ -222,7 +236,7 @@ pub(crate) async fn send_transfers_with_redating(
     }
     let mut chain_failure_indexes = list_chain_failures(&items, &first_answer.value);
     let payments = (items.iter().zip(&amendments))
-        .map(|(item, amendment)| item.build_payment(amendment.clone()));
+        .map(|(item, amendment)| item.build_payment(amendment.clone(), cipher.as_ref()));
     let answer = match keyring.send_payments(payments.collect()).await {
         Ok(answer) => {
             let pairs = first_answer.value.iter().zip(&answer.value);

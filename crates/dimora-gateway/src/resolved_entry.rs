@@ -5,6 +5,7 @@ use dimora_types::{AccountEntry, Bank};
 
 use crate::banks::BankResolver;
 use crate::details::CustomerDetails;
+use crate::id_note::{has_own_note, read_text_id};
 
 /// A reader resolves this many pages at a time, so that the nodes, the link and its own threads overlap.
 pub(crate) const MAX_CONCURRENT_PAGE_COUNT: usize = 3;
@@ -14,6 +15,8 @@ pub struct ResolvedEntry {
     pub entry: AccountEntry,
     pub counterparty: Option<Bank>,
     pub details: Option<Result<CustomerDetails, UnreadableDetails>>,
+    /// The text under which the entry's owner has sent the transfer.
+    pub text_id: Option<String>,
 }
 
 /// Returns the result of `convert` for each entry. A large page is converted on several threads.
@@ -23,6 +26,10 @@ pub async fn resolve_entries<Output: Send + 'static>(
     convert: impl Fn(ResolvedEntry) -> Output + Send + Sync + 'static,
 ) -> Result<Vec<Output>, ClientError> {
     let contents = banks.keyring().read_details(&entries).await?;
+    let has_notes = entries.iter().any(has_own_note);
+    let cipher = has_notes
+        .then(|| banks.keyring().create_note_cipher())
+        .flatten();
     let mut items = Vec::with_capacity(entries.len());
     for (entry, content) in entries.into_iter().zip(contents) {
         items.push((banks.get_counterparty(&entry).await?, entry, content));
@@ -34,6 +41,7 @@ pub async fn resolve_entries<Output: Send + 'static>(
             CustomerDetails::from_bytes(&content.details).ok_or(UnreadableDetails::Invalid)
         });
         convert(ResolvedEntry {
+            text_id: cipher.as_ref().and_then(|it| read_text_id(it, &entry)),
             counterparty,
             entry,
             details,

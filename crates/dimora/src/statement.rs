@@ -154,6 +154,7 @@ pub fn format_entry(entry: &Entry) -> String {
          {counterparty:<12} balance {balance} {id}"
     );
     let mut parts = vec![line];
+    parts.extend((entry.text_id.as_ref()).map(|it| format!("(id {it:?})")));
     // Another bank wrote this text, so it is quoted and escaped.
     parts.extend((!entry.reference.is_empty()).then(|| format!("{:?}", entry.reference)));
     parts.extend(entry.details_error.map(str::to_owned));

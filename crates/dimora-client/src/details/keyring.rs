@@ -13,6 +13,7 @@ use dimora_types::{
 use futures::{StreamExt as _, TryStreamExt as _};
 
 use super::key_exchange::KeyExchanges;
+use super::note_cipher::NoteCipher;
 use super::secret::{DetailsSecret, FIRST_KEY_NUMBER};
 use crate::client::Client;
 use crate::error::ClientError;
@@ -136,6 +137,15 @@ impl DetailsKeyring {
     pub(super) async fn refresh_own_key(&self) -> Result<DetailsKey, ClientError> {
         self.lock_state().own_key = None;
         self.set_up_key().await
+    }
+
+    /// Uses the secret file, or else what that file would start with, so it neither needs a details
+    /// key nor writes anything. Returns `None` if there is no readable file and no signing key.
+    pub fn create_note_cipher(&self) -> Option<NoteCipher> {
+        let create_cipher = |it: &DetailsSecret| it.get_content_secret().map(NoteCipher::new);
+        create_cipher(&self.get_secret())
+            .or_else(|| create_cipher(&DetailsSecret::read_file(&self.secret_path).ok()?))
+            .or_else(|| create_cipher(&self.initial_secret))
     }
 
     pub(super) fn get_secret(&self) -> Arc<DetailsSecret> {

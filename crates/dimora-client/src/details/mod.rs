@@ -15,11 +15,13 @@
 mod cipher;
 mod key_exchange;
 mod keyring;
+mod note_cipher;
 mod payment;
 mod reader;
 mod secret;
 
 pub use self::cipher::DetailsContent;
 pub use self::keyring::DetailsKeyring;
+pub use self::note_cipher::NoteCipher;
 pub use self::payment::Payment;
 pub use self::reader::UnreadableDetails;

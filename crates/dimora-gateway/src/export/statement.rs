@@ -3,9 +3,7 @@
 //! Both list booked entries only, so the opening balance plus the entries equals the closing
 //! balance. Reservations and their releases change no balance and are left out.
 
-use dimora_types::{
-    AccountEntry, Balance, Bank, Currency, Direction, EntryKind, Timestamp, hash_value,
-};
+use dimora_types::{Balance, Bank, Currency, Direction, EntryKind, Timestamp, hash_value};
 
 use super::csv::{append_row, escape_formula};
 use super::transaction_details::add_entry_details;
@@ -14,7 +12,7 @@ use crate::account::format_direction;
 use crate::resolved_entry::ResolvedEntry;
 use crate::time::format_time;
 
-const CSV_COLUMNS: [&str; 10] = [
+const CSV_COLUMNS: [&str; 11] = [
     "sequence",
     "time",
     "kind",
@@ -25,6 +23,7 @@ const CSV_COLUMNS: [&str; 10] = [
     "currency",
     "balance",
     "reference",
+    "text_id",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +71,7 @@ impl StatementBuilder {
         let entry = &resolved.entry;
         match &mut self.0 {
             _ if !entry.kind.is_booked() => {}
-            Output::Csv(text) => add_csv_row(text, entry, resolved.counterparty.as_ref()),
+            Output::Csv(text) => add_csv_row(text, resolved),
             Output::Camt053(xml) => {
                 xml.add_element("Ntry", |xml| add_entry(xml, resolved));
             }
@@ -95,7 +94,8 @@ impl StatementBuilder {
 }
 
 /// The amount is negative for a debit, so that the column sums to the change in balance.
-fn add_csv_row(text: &mut String, entry: &AccountEntry, counterparty: Option<&Bank>) {
+fn add_csv_row(text: &mut String, resolved: &ResolvedEntry) {
+    let (entry, counterparty) = (&resolved.entry, resolved.counterparty.as_ref());
     let sign = if entry.direction == Direction::Debit {
         "-"
     } else {
@@ -112,6 +112,7 @@ fn add_csv_row(text: &mut String, entry: &AccountEntry, counterparty: Option<&Ba
         entry.currency.as_str(),
         &entry.balance.format(entry.currency),
         &escape_formula(entry.reference.as_str()),
+        &escape_formula(resolved.text_id.as_deref().unwrap_or_default()),
     ];
     append_row(text, &cells);
 }

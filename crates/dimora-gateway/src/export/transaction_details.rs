@@ -8,6 +8,9 @@ use crate::details::{
 };
 use crate::resolved_entry::ResolvedEntry;
 
+/// A longer text id continues in a second `Prtry`.
+const MAX_PROPRIETARY_REFERENCE_LENGTH: usize = 35;
+
 /// In the order of the schema.
 const PARTY_NAMES: [&str; 7] = [
     "InitgPty",
@@ -53,7 +56,7 @@ fn add_transaction(xml: &mut XmlBuilder, resolved: &ResolvedEntry, children: &[T
     let find_child = |name: &&str| children.iter().find(|child| child.0 == *name).copied();
 
     xml.add_element("Refs", |xml| {
-        add_references(xml, entry, find_child(&"PmtId").map(|it| it.1))
+        add_references(xml, resolved, find_child(&"PmtId").map(|it| it.1))
     });
     if let Some((_, amount, type_name)) = find_child(&"InstdAmt") {
         xml.add_element("AmtDtls/InstdAmt", |xml| {
@@ -96,7 +99,8 @@ fn add_transaction(xml: &mut XmlBuilder, resolved: &ResolvedEntry, children: &[T
     }
 }
 
-fn add_references(xml: &mut XmlBuilder, entry: &AccountEntry, payment_ids: Option<&Element>) {
+fn add_references(xml: &mut XmlBuilder, resolved: &ResolvedEntry, payment_ids: Option<&Element>) {
+    let entry = &resolved.entry;
     let add_payment_id = |xml: &mut XmlBuilder, name| {
         if let Some(Element::Text(text)) = payment_ids.and_then(|ids| ids.get_child(name)) {
             xml.add_text(name, text);
@@ -111,6 +115,13 @@ fn add_references(xml: &mut XmlBuilder, entry: &AccountEntry, payment_ids: Optio
         xml.add_text("Tp", "TransferId");
         xml.add_text("Ref", &format_compact_id(entry.id));
     });
+    let characters: Vec<_> = resolved.text_id.iter().flat_map(|it| it.chars()).collect();
+    for part in characters.chunks(MAX_PROPRIETARY_REFERENCE_LENGTH) {
+        xml.add_element("Prtry", |xml| {
+            xml.add_text("Tp", "TextId");
+            xml.add_text("Ref", &String::from_iter(part));
+        });
+    }
 }
 
 /// An id is unique only among one payer's transfers. The owner's own transfers keep it, as in

@@ -114,6 +114,7 @@ impl TransferBody {
             payee: *(payees.get(self.payee.as_str()))
                 .ok_or_else(|| ApiError::from_unknown_bank("payee", &self.payee))?,
             repeat_checks: RepeatChecks::NONE,
+            note: None,
             details: None,
             return_of: (self.return_of.as_ref().map(ReturnBody::build_return)).transpose()?,
         };
@@ -124,8 +125,7 @@ impl TransferBody {
         let details = self.details.as_ref().map(CustomerDetails::to_checked_json);
         let details =
             (details.transpose()).map_err(|cause| ApiError::from_field("details", cause))?;
-        let mut item =
-            AmendableTransfer::new(id.complete_transfer(transfer, created_at), &self.payee);
+        let mut item = id.complete_transfer(transfer, created_at, &self.payee);
         item.details = details.map(|json| json.as_bytes().into());
         Ok(item)
     }

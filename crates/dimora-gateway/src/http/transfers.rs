@@ -156,6 +156,10 @@ pub async fn send_bulk_transfers(
             "a return cannot be in a chain",
         ));
     }
+    if count_fitting_items(transfers.iter()) < count {
+        // The stated limits of a call leave no room for notes, and a payment needs none.
+        transfers.iter_mut().for_each(|item| item.note = None);
+    }
     let fitting_count = count_fitting_items(transfers.iter());
     if fitting_count < count {
         let message =

@@ -13,6 +13,7 @@ use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::{FileFormat, PaymentFile};
 use crate::guards::{GuardClashes, Guards, IdSource, derive_id_guards, derive_transaction_guards};
+use crate::id_note::build_id_note;
 use crate::redating::AmendableTransfer;
 
 pub(super) struct TransferBuilder {
@@ -110,7 +111,11 @@ impl TransferBuilder {
         let mut transfer = AmendableTransfer::new(transfer, item.payee.as_str());
         transfer.is_due = ![self.options.created_at, id_time].contains(&Some(created_at));
         transfer.details = (item.details.as_ref()).map(|json| json.as_bytes().into());
-        transfer.is_digest_optional = self.format == FileFormat::Csv;
+        // The details of an ISO 20022 transaction hold its identifiers.
+        if self.format == FileFormat::Csv {
+            transfer.is_digest_optional = true;
+            transfer.note = build_id_note(&item.original.instruction_id);
+        }
         transfer
     }
 

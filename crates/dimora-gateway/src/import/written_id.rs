@@ -8,6 +8,8 @@ use super::dates::{IdForm, find_creation_time};
 use super::error::Problem;
 use super::text_id::parse_text_id;
 use crate::guards::{IdSource, derive_id_guards};
+use crate::id_note::build_id_note;
+use crate::redating::AmendableTransfer;
 
 /// An id with its text, on which the date and the guards of its transfer depend.
 #[derive(Clone, Debug)]
@@ -37,16 +39,17 @@ impl From<TransferId> for WrittenId {
 }
 
 impl WrittenId {
-    /// Dates `transfer` by `stated_time` or by this id, and adds its repeat checks. If neither is a
-    /// date, it keeps its `created_at`, which is the current time.
+    /// Dates `transfer` by `stated_time` or by this id, and adds its repeat checks and its note. If
+    /// neither is a date, it keeps its `created_at`, which is the current time.
     pub fn complete_transfer(
         &self,
         transfer: Transfer,
         stated_time: Option<Timestamp>,
-    ) -> Transfer {
+        payee_alias: &str,
+    ) -> AmendableTransfer {
         let form = IdForm::from_text(&self.text);
         let date = find_creation_time(self.id, form, stated_time, transfer.created_at);
-        Transfer {
+        let transfer = Transfer {
             created_at: date.unwrap_or(transfer.created_at),
             repeat_checks: RepeatChecks {
                 is_undated: date.is_none(),
@@ -54,6 +57,9 @@ impl WrittenId {
                 customer_digest: None,
             },
             ..transfer
-        }
+        };
+        let mut item = AmendableTransfer::new(transfer, payee_alias);
+        item.note = build_id_note(&self.text);
+        item
     }
 }

@@ -143,6 +143,7 @@ pub fn build_statement_with_details(
             entry,
             counterparty: Some(owner.clone()),
             details: details.clone().map(Ok),
+            text_id: None,
         });
     }
     builder.finish_statement();
@@ -152,7 +153,7 @@ pub fn build_statement_with_details(
 #[test]
 fn csv_statement_lists_booked_entries_with_references_as_text() {
     let expected = "2,2027-01-15T08:00:00.000Z,transfer,debit,00000000-0000-0000-0000-000000000007,\
-                    A & B,-2.50,EUR,-1.50,\"'=A(\"\"<b>\"\",1)\"";
+                    A & B,-2.50,EUR,-1.50,\"'=A(\"\"<b>\"\",1)\",";
     assert_eq!(
         build_statement(StatementFormat::Csv)
             .lines()

@@ -8,7 +8,7 @@ use clap::Args;
 use dimora_client::{ClientErrorKind, read_wall_clock};
 use dimora_gateway::details::CustomerDetails;
 use dimora_gateway::import::{WrittenId, generate_dated_id, normalize_reference};
-use dimora_gateway::redating::{AmendableTransfer, send_transfer_with_redating};
+use dimora_gateway::redating::send_transfer_with_redating;
 use dimora_gateway::time::parse_time;
 use dimora_gateway::two_phase::{make_instant, read_payee_reason};
 use dimora_types::{
@@ -116,12 +116,11 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
     };
     let wait = call.start_wait(key, options.wait.filter(|_| transfer.is_two_phase));
     let keyring = options.common.client.create_keyring(call.client.clone())?;
-    let transfer = written_id.complete_transfer(transfer, options.created_at);
+    let mut item = written_id.complete_transfer(transfer, options.created_at, &options.to);
     let send = async {
         if is_generated {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
-        let mut item = AmendableTransfer::new(transfer, &options.to);
         item.details = details.map(|json| json.as_bytes().into());
         send_transfer_with_redating(&keyring, item).await
     };

@@ -106,7 +106,9 @@ fn read_statement(fixture: &Fixture, bank_number: u32) -> String {
 
 pub fn assert_statements_unchanged(fixture: &Fixture) {
     for number in 1..=4 {
-        let expected = fixture.read_file(&format!("statements/bank-{number}.csv"));
+        // The released programs wrote no `text_id` column, and no transfer of theirs has a note.
+        let released = fixture.read_file(&format!("statements/bank-{number}.csv"));
+        let expected = (released.replace('\n', ",\n")).replacen('\n', "text_id\n", 1);
         let statement = read_statement(fixture, number);
         assert!(statement.starts_with(&expected), "bank {number}");
     }

@@ -71,7 +71,7 @@ fn files_pay_once_and_appear_in_statements() {
     let csv = export("--format csv --after 3").stdout;
     assert_eq!(csv.lines().count(), 3, "{csv}");
     assert!(
-        csv.ends_with(",bank-3,-80.00,EUR,994906.25,FLOUR-0042\n"),
+        csv.ends_with(",bank-3,-80.00,EUR,994906.25,FLOUR-0042,\n"),
         "{csv}"
     );
     let time = csv.lines().nth(1).unwrap().split(',').nth(1).unwrap();

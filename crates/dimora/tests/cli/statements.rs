@@ -2,8 +2,8 @@
 
 use std::os::unix::fs::PermissionsExt as _;
 
-use crate::fixture::{Fixture, Run};
-use crate::gateway_fixture::Gateway;
+use crate::fixture::{Fixture, Run, format_id};
+use crate::gateway_fixture::{Gateway, read_body};
 
 fn export_statement(fixture: &Fixture, options: &str) -> Run {
     let access = "--cluster cluster.toml --key banks/bank-2.key";
@@ -144,4 +144,107 @@ fn export_outlasts_a_reader_that_pauses_for_longer_than_the_timeout() {
     assert!(output.status.success());
     let text = String::from_utf8([start, output.stdout].concat()).unwrap();
     assert_eq!(text.lines().count(), ROW_COUNT + 1);
+}
+
+#[test]
+fn a_statement_shows_text_ids_to_their_payer_alone() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let long_id = format!("LONG-{}", "x".repeat(59));
+    let send = |id: &str, is_two_phase: bool| {
+        let transfer = serde_json::json!({
+            "id": id, "payee": "bank-2", "amount": "1", "currency": "EUR", "is_two_phase": is_two_phase
+        });
+        let expected_status = if is_two_phase { 202 } else { 200 };
+        gateway.post_json("/v1/transfers", &transfer, expected_status)["id"].clone()
+    };
+    send("JSON-Zu\u{308}rich<1>", false);
+    send(&long_id, false);
+    send(&format!("{long_id}y"), false);
+    send(&format_id(1), false);
+    let pending_id = send("HELD-7", true);
+    let resolution =
+        serde_json::json!({ "payer": "bank-1", "id": pending_id, "decision": "accept" });
+    Gateway::start(&fixture, 2).post_json("/v1/resolutions", &resolution, 200);
+    fixture.write_file(
+        "rows.csv",
+        "id,payee,amount,currency\nCSV-ROW-2,bank-2,2.00,EUR\n",
+    );
+    fixture
+        .run_as_bank(1, "transfer import rows.csv")
+        .expect_code(0);
+    // A machine with only the signing key derives the same secret.
+    std::fs::copy(
+        fixture.get_path("banks/bank-1.key"),
+        fixture.get_path("copy.key"),
+    )
+    .unwrap();
+    let command =
+        "transfer send --cluster cluster.toml --key copy.key --to bank-2 --amount 3 --currency EUR";
+    fixture
+        .run(&format!("{command} --id @COMMAND-3"))
+        .expect_code(0);
+
+    let list_text_ids = |number| {
+        let page = fixture
+            .run_as_bank(number, "account statement")
+            .expect_json(0);
+        let entries = page["entries"].as_array().unwrap().iter();
+        let get_text_id = |it: &serde_json::Value| it["text_id"].as_str().unwrap_or("").to_owned();
+        entries.map(get_text_id).collect::<Vec<_>>()
+    };
+    let expected = [
+        "JSON-Zürich<1>",
+        &long_id,
+        "",
+        "",
+        "HELD-7",
+        "HELD-7",
+        "CSV-ROW-2",
+        "@COMMAND-3",
+    ];
+    assert_eq!(list_text_ids(1), expected);
+    assert_eq!(list_text_ids(2), [""; 8]);
+
+    let export = |format: &str| {
+        let path = format!("/v1/accounts/EUR/statement?format={format}");
+        read_body(gateway.send_request("GET", &path, &[], ""), 200)
+    };
+    let csv = export("csv");
+    assert!(
+        csv.contains(",CSV-ROW-2\n") && csv.ends_with(",'@COMMAND-3\n"),
+        "{csv}"
+    );
+    let xml = export("camt053");
+    let references = list_values(&xml, "Ref");
+    for part in ["JSON-Zürich&lt;1&gt;", &long_id[..35], &long_id[35..]] {
+        assert!(references.contains(&part), "{xml}");
+    }
+
+    let command = format!("{command} --id SECRET-4 --receipt receipt.json");
+    fixture.run(&command).expect_code(0);
+    let receipt: serde_json::Value =
+        serde_json::from_str(&fixture.read_file("receipt.json")).unwrap();
+    let request = hex::decode(receipt["request"].as_str().unwrap()).unwrap();
+    let request: dimora_types::SignedRequest = dimora_types::decode(&request).unwrap();
+    let dimora_types::Operation::Transfers(transfers) = request.decode_operation() else {
+        panic!("{receipt}");
+    };
+    let note = transfers[0].note.as_ref().unwrap().as_bytes();
+    assert_eq!(note.len(), "SECRET-4".len());
+    assert_ne!(note, b"SECRET-4");
+}
+
+#[test]
+fn the_largest_bulk_call_settles_with_long_text_ids() {
+    let fixture = Fixture::start_cluster(4);
+    let build_item = |index| {
+        let (id, reference) = (format!("{}-{index}", "x".repeat(59)), "r".repeat(140));
+        serde_json::json!({
+            "id": id, "payee": "bank-2", "amount": "0.01", "currency": "EUR", "reference": reference
+        })
+    };
+    let bulk = serde_json::json!({ "transfers": (0..8192).map(build_item).collect::<Vec<_>>() });
+    let report = Gateway::start(&fixture, 1).post_json("/v1/bulk-transfers", &bulk, 200);
+    assert_eq!(report["counts"]["settled"], 8192);
 }
