@@ -10,6 +10,7 @@ use dimora_types::{
 };
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::config::ClientConfig;
 use crate::context::ClusterContext;
@@ -22,7 +23,10 @@ use crate::signer::{Identity, Signer};
 /// It connects on first use and closes idle connections. When the last clone is dropped, pending
 /// requests fail with [`ClientError::Closed`].
 #[derive(Clone)]
-pub struct Client(Arc<SessionOwner>);
+pub struct Client {
+    owner: Arc<SessionOwner>,
+    retries_overloads: bool,
+}
 
 struct SessionOwner {
     session: Arc<Session>,
@@ -129,11 +133,27 @@ impl Client {
         };
         let session = Arc::new(Session::new(context, identity, config));
         let timer = tokio::spawn(session.clone().run_timer()).abort_handle();
-        Self(Arc::new(SessionOwner { session, timer }))
+        Self::from_owner(Arc::new(SessionOwner { session, timer }))
+    }
+
+    fn from_owner(owner: Arc<SessionOwner>) -> Self {
+        Self {
+            owner,
+            retries_overloads: false,
+        }
+    }
+
+    /// Returns a clone whose futures do not end with [`ClientError::Overloaded`] before the timeout, but
+    /// submit their request again. It suits a file, whose parts nobody else would retry.
+    pub fn with_overload_retries(&self, retries_overloads: bool) -> Self {
+        Self {
+            retries_overloads,
+            ..self.clone()
+        }
     }
 
     pub(crate) fn session(&self) -> &Arc<Session> {
-        &self.0.session
+        &self.owner.session
     }
 
     pub fn timeout(&self) -> Duration {
@@ -189,8 +209,8 @@ impl Client {
         }
         // The receipt comes first, so that an outage costs one timeout, and the nodes are asked
         // for updates while they run.
-        let (owner, copy) = (Arc::downgrade(&self.0), request.clone());
-        let confirm = move |result| match (result, owner.upgrade().map(Self)) {
+        let (owner, copy) = (Arc::downgrade(&self.owner), request.clone());
+        let confirm = move |result| match (result, owner.upgrade().map(Self::from_owner)) {
             (Ok(receipt), Some(client)) => client.confirm_receipt(copy, receipt, callback),
             (Ok(_), None) => callback(Err(ClientError::Closed)),
             (Err(error), _) => callback(Err(error)),
@@ -201,6 +221,30 @@ impl Client {
     /// Sends `request` now, and returns the future of its verified receipt. Dropping the future
     /// does not withdraw the request.
     pub fn submit(
+        &self,
+        request: Arc<SignedRequest>,
+    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
+        let deadline = self
+            .retries_overloads
+            .then(|| Instant::now() + self.timeout());
+        let owner = Arc::downgrade(&self.owner);
+        let first_attempt = self.submit_once(request.clone());
+        async move {
+            let mut result = first_attempt.await;
+            while let Err(ClientError::Overloaded { retry_after }) = result
+                && deadline.is_some_and(|deadline| Instant::now() + retry_after < deadline)
+            {
+                tokio::time::sleep(retry_after).await;
+                let client = Self::from_owner(owner.upgrade().ok_or(ClientError::Closed)?);
+                let attempt = client.submit_once(request.clone());
+                drop(client);
+                result = attempt.await;
+            }
+            result
+        }
+    }
+
+    fn submit_once(
         &self,
         request: Arc<SignedRequest>,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {

@@ -25,6 +25,10 @@ pub struct ClientConfig {
     /// The time after which a request fails early if f+1 nodes are down or have no quorum.
     /// `None` keeps retrying until `timeout`.
     pub unavailable_timeout: Option<Duration>,
+    /// The time after which a request fails with [`ClientError::Overloaded`](crate::ClientError) if f+2
+    /// nodes refuse the bank and none has room for it. A retry of the same signed request waits three
+    /// times as long. `None` keeps it until `timeout`.
+    pub overload_timeout: Option<Duration>,
     /// The time by which an unanswered request goes to a second node. It goes to f+1 by twice this
     /// time, and up to 40% earlier if recent requests were fast.
     pub resend_delay: Duration,
@@ -50,6 +54,7 @@ impl ClientConfig {
             entry_node: self.entry_node,
             timeout: clamp(self.timeout),
             unavailable_timeout: self.unavailable_timeout.map(clamp),
+            overload_timeout: self.overload_timeout.map(clamp),
             resend_delay: clamp(self.resend_delay),
             connect_timeout: clamp(self.connect_timeout),
             idle_timeout: clamp(self.idle_timeout),
@@ -69,6 +74,7 @@ impl Default for ClientConfig {
             entry_node: defaults.entry_node,
             timeout: defaults.timeout,
             unavailable_timeout: defaults.unavailable_timeout,
+            overload_timeout: defaults.overload_timeout,
             resend_delay: defaults.resend_delay,
             connect_timeout: defaults.connect_timeout,
             idle_timeout: defaults.idle_timeout,

@@ -26,6 +26,9 @@ pub enum ClientError {
     },
     #[error("the cluster is unavailable: no quorum of nodes is reachable{failures}")]
     NoQuorum { failures: NodeFailures },
+    /// f+2 nodes have refused the bank, which sends more than its share of an overloaded cluster.
+    #[error("the cluster is overloaded; try again in {} ms", retry_after.as_millis())]
+    Overloaded { retry_after: Duration },
     /// f+1 nodes belong to another cluster, have other keys or speak another wire version.
     #[error("the cluster file or this program does not match the nodes{failures}")]
     Incompatible { failures: NodeFailures },
@@ -150,6 +153,7 @@ impl ClientError {
         match self {
             Self::Timeout { .. }
             | Self::NoQuorum { .. }
+            | Self::Overloaded { .. }
             | Self::TooManyPending { .. }
             | Self::SlowLedgerTime { .. }
             | Self::FastLedgerTime { .. }
@@ -217,7 +221,7 @@ impl ClientError {
     pub fn reason(&self) -> &'static str {
         match self {
             Self::Timeout { failures, .. } if failures.is_overload() => "overloaded",
-            Self::TooManyPending { .. } => "overloaded",
+            Self::Overloaded { .. } | Self::TooManyPending { .. } => "overloaded",
             Self::Timeout { .. } => "timeout",
             Self::NoQuorum { .. } => "no_quorum",
             Self::Incompatible { .. } => "incompatible",
@@ -249,6 +253,7 @@ impl From<DispatchError> for ClientError {
         match error {
             DispatchError::Timeout { timeout, failures } => Self::Timeout { timeout, failures },
             DispatchError::NoQuorum { failures } => Self::NoQuorum { failures },
+            DispatchError::Overloaded { retry_after } => Self::Overloaded { retry_after },
             DispatchError::Incompatible { failures } => Self::Incompatible { failures },
             DispatchError::Refused(refusal) => Self::Refused(refusal),
             DispatchError::TooManyPending { limit } => Self::TooManyPending { limit },

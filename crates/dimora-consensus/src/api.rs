@@ -35,6 +35,9 @@ pub trait Core: Send {
         now: Now,
     ) -> Admission;
 
+    /// The driver should submit no request while the window is full.
+    fn get_window_usage(&self) -> WindowUsage;
+
     fn poll_effect(&mut self, now: Now) -> Option<Effect>;
 
     /// The uptime at which the core next has work, if no input arrives before.
@@ -157,6 +160,22 @@ pub enum Admission {
         role: Role,
         voting_node_count: usize,
     },
+}
+
+/// Returns the bytes that `operation_count` operations of `byte_count` bytes take in the admission window.
+/// An operation counts as most of a request with one transfer, since it takes as long to execute.
+pub fn compute_window_bytes(byte_count: usize, operation_count: usize) -> usize {
+    const MIN_OPERATION_BYTES: usize = 128;
+    byte_count.max(operation_count * MIN_OPERATION_BYTES)
+}
+
+/// The submitted requests that are not certified yet, and their limit, by [`compute_window_bytes`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WindowUsage {
+    pub limit_bytes: usize,
+    pub used_bytes: usize,
+    /// Set while this node executes so late that its banks are better served by the others.
+    pub is_lagging: bool,
 }
 
 /// Something worth a log line or a metric.

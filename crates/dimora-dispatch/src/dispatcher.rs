@@ -17,7 +17,7 @@ use crate::monitor::{EntryMonitor, OrderCheck};
 use crate::node_set::NodeSet;
 use crate::parked::ParkedRequests;
 use crate::pending::{PendingQuery, PendingRequest};
-use crate::retries::FailedRequests;
+use crate::retries::{EarlierAttempt, FailedRequests};
 use crate::router::Router;
 use crate::spread::RateMeter;
 use crate::statistics::ClientStatistics;
@@ -157,6 +157,7 @@ impl Dispatcher {
             submitted_at: now,
             held_since: now,
             move_count: 0,
+            unrefused_send_count: 0,
             parked_at: now,
             holders: SmallVec::new(),
             recipients: NodeSet::default(),
@@ -205,6 +206,17 @@ impl Dispatcher {
         if let Some(pending) = self.remove_request(sequence) {
             self.complete(pending, Err(error));
         }
+    }
+
+    /// Fails a request that its caller may submit again.
+    pub(crate) fn fail_attempt(&mut self, sequence: u64, error: DispatchError, now: Duration) {
+        let pending = &self.pending[&sequence];
+        let attempt = EarlierAttempt {
+            first_sequence: (pending.earlier_attempt).map_or(sequence, |it| it.first_sequence),
+            may_be_ordered: pending.may_be_ordered(),
+        };
+        (self.failed_requests).record_failure(pending.request.digest(), attempt, now);
+        self.fail_request(sequence, error);
     }
 
     /// Fails everything that is pending, and closes every connection.

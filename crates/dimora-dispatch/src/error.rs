@@ -14,6 +14,8 @@ pub enum DispatchError {
     },
     /// f+1 nodes are down, not ready or without a quorum.
     NoQuorum { failures: NodeFailures },
+    /// f+2 nodes have refused the bank as overloaded, and none had room for the request.
+    Overloaded { retry_after: Duration },
     /// f+1 nodes belong to another cluster, have other keys or speak another wire version.
     Incompatible { failures: NodeFailures },
     /// f+1 nodes gave a cause that a retry does not remove. This is the most common one.

@@ -17,7 +17,7 @@ const MAX_TIMEOUT_FACTOR: u32 = 3;
 const LATENCY_SAMPLE_COUNT: u32 = 256;
 /// The age after which a failure no longer describes the node.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
-/// The age after which a refusal no longer shows an outage. In one, it recurs after each back-off.
+/// The age after which a refusal no longer shows an outage or an overload. In one, it recurs after each back-off.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(2500);
 
 /// Late failures count separately if they are this far apart.
@@ -125,6 +125,12 @@ impl NodeHealth {
             Some((NodeFailure::Refused(_), time)) => now < *time + REFUSAL_LIFETIME,
             _ => self.get_failure(now).is_some(),
         }
+    }
+
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        let overloaded = NodeFailure::Refused(Refusal::Overloaded);
+        (self.failure.as_ref())
+            .is_some_and(|(failure, time)| *failure == overloaded && now < *time + REFUSAL_LIFETIME)
     }
 
     pub fn reports_no_quorum(&self, now: Duration) -> bool {

@@ -38,13 +38,14 @@ impl Dispatcher {
         let Some(node) = node else {
             return false;
         };
-        let is_resend = pending.was_sent();
+        let is_resend = pending.may_be_ordered();
+        self.statistics.resend_count += u64::from(is_resend || pending.recipients.count() > 0);
+        pending.unrefused_send_count += 1;
         pending.recipients.insert(node);
         if pending.holders.is_empty() {
             pending.held_since += now.saturating_sub(pending.parked_at);
         }
         pending.holders.push(Holder { node, sent_at: now });
-        self.statistics.resend_count += u64::from(is_resend);
         let (request, byte_count) = (pending.request.clone(), pending.request.encoded_len());
         let mut upload = Upload {
             sequence,

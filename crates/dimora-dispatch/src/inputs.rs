@@ -87,7 +87,11 @@ impl Dispatcher {
         let Some(&sequence) = self.sequences.get(&digest) else {
             return;
         };
-        self.judge_failure(node, sequence..=sequence, now);
+        let is_overload = cause == Refusal::Overloaded;
+        // In an overload, correct nodes refuse a request after it has waited in their queues.
+        if !(is_overload && self.router.is_overloaded(now)) {
+            self.judge_failure(node, sequence..=sequence, now);
+        }
         if !self.remove_holder(sequence, node, now) {
             return self.send_parked(now);
         }
@@ -101,6 +105,11 @@ impl Dispatcher {
                 && pending.recipients.count() >= self.router.weak_quorum
             {
                 pending.held_since = now;
+                self.resent.retain(|other| *other != sequence);
+            }
+            if is_overload && let Some(pending) = self.pending.get_mut(&sequence) {
+                pending.unrefused_send_count -= 1;
+                self.fail_overloaded_request(sequence, now);
             }
         } else if let Some(pending) = self.pending.get_mut(&sequence) {
             pending.refusers.insert(node);

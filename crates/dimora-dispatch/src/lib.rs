@@ -21,6 +21,7 @@ mod inputs;
 mod monitor;
 mod moves;
 mod node_set;
+mod overload;
 mod parked;
 mod pending;
 mod pings;

@@ -51,6 +51,15 @@ impl ParkedRequests {
         }
     }
 
+    pub fn list_retries(&self) -> impl Iterator<Item = u64> {
+        self.retries.values().copied()
+    }
+
+    /// Oldest first.
+    pub fn list_first_attempts(&self) -> impl Iterator<Item = u64> {
+        self.first_attempts.iter().copied()
+    }
+
     /// Returns the request that follows `cursor`, and moves `cursor` to it.
     pub fn find_next(&self, cursor: &mut ParkedCursor) -> Option<u64> {
         let find_retry = |start| {

@@ -32,6 +32,8 @@ pub(crate) struct PendingRequest {
     pub holders: SmallVec<[Holder; 1]>,
     /// Every node that the request was ever sent to.
     pub recipients: NodeSet,
+    /// How often it was sent and not refused as overloaded, which a node does only before it orders it.
+    pub unrefused_send_count: u32,
     /// Up to f nodes that have failed the request in a row. The request avoids those that have ended
     /// their own back-off, and so reaches a correct node within f+1 attempts.
     pub failed_holders: NodeSet,
@@ -43,9 +45,9 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
-    /// Returns true if some node has been sent the request, in this submission or an earlier one.
-    pub fn was_sent(&self) -> bool {
-        self.recipients.count() > 0 || self.earlier_attempt.is_some_and(|it| it.was_sent)
+    /// Returns true if the request may be in a lane, from this submission or an earlier one.
+    pub fn may_be_ordered(&self) -> bool {
+        self.unrefused_send_count > 0 || self.earlier_attempt.is_some_and(|it| it.may_be_ordered)
     }
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use crate::dispatcher::Dispatcher;
 use crate::error::{DispatchError, NodeFailure};
+use crate::node_set::NodeSet;
 use crate::pending::PendingRequest;
-use crate::retries::EarlierAttempt;
 
 pub(crate) const RESEND_WINDOW: usize = 4;
 /// The time after which a holder of a resent request gets it again, in case it has dropped it.
@@ -38,6 +38,7 @@ impl Dispatcher {
         }
         self.open_standby_connections(now);
         self.send_parked(now);
+        self.fail_overloaded_requests(now);
     }
 
     /// Opens one per tick after a receipt, which shows that the nodes have time for handshakes.
@@ -73,12 +74,7 @@ impl Dispatcher {
             } else {
                 return;
             };
-            let attempt = EarlierAttempt {
-                first_sequence: (oldest.earlier_attempt).map_or(sequence, |it| it.first_sequence),
-                was_sent: oldest.was_sent(),
-            };
-            (self.failed_requests).record_failure(oldest.request.digest(), attempt, now);
-            self.fail_request(sequence, error);
+            self.fail_attempt(sequence, error, now);
         }
     }
 
@@ -100,6 +96,11 @@ impl Dispatcher {
     /// allowance that `entry` grants it.
     fn update_first_resend_delay(&mut self, now: Duration) {
         let limit = self.config.resend_delay;
+        // The request probably waits in a correct node's queue, and f nodes cannot fake that.
+        if self.router.is_overloaded(now) {
+            self.first_resend_delay = limit * 2;
+            return;
+        }
         self.first_resend_delay = (self.monitor.get_median_latency())
             .filter(|_| self.router.has_standby_connections(now))
             .map_or(limit, |median| (median * 3 / 2).clamp(limit * 3 / 5, limit));
@@ -130,15 +131,25 @@ impl Dispatcher {
         if self.parked.len() == self.pending.len() {
             return None;
         }
-        let mut overdue = self.pending.iter().filter(|(sequence, pending)| {
+        let delay = self.first_resend_delay;
+        let old = (self.pending.iter()).take_while(|(_, it)| now >= it.submitted_at + delay);
+        let overdue = old.filter(|(sequence, pending)| {
             !pending.holders.is_empty()
-                && now >= pending.held_since + self.first_resend_delay
+                && now >= pending.held_since + delay
                 && !self.resent.contains(sequence)
         });
+        // A sample convicts only its first holder, so each entry node of a busy bank gets one.
+        let mut sampled_nodes = NodeSet::default();
+        let first_holders = self
+            .resent
+            .iter()
+            .filter_map(|it| self.pending[it].holders.first());
+        first_holders.for_each(|holder| sampled_nodes.insert(holder.node));
+        let is_sampled = |pending: &PendingRequest| sampled_nodes.contains(pending.holders[0].node);
         let sample = if self.is_next_sample_newest {
-            overdue.next_back()
+            overdue.max_by_key(|(_, pending)| !is_sampled(pending))
         } else {
-            overdue.next()
+            overdue.min_by_key(|(_, pending)| is_sampled(pending))
         };
         sample.map(|(sequence, _)| *sequence)
     }

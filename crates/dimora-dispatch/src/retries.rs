@@ -12,7 +12,7 @@ use crate::config::DispatchConfig;
 pub(crate) struct EarlierAttempt {
     pub first_sequence: u64,
     /// If set, the request may be in a lane already, and a node must not order it again unchecked.
-    pub was_sent: bool,
+    pub may_be_ordered: bool,
 }
 
 /// Holds at most `max_pending_count` failures, each for the client's timeout.

@@ -13,9 +13,8 @@ pub struct ConnectionId(pub u64);
 
 /// An effect for a connection that has closed is dropped.
 pub enum Effect {
-    /// Check the signature, and then call [`Submission::submit_to_core`]. Pass a failure of either to
-    /// [`handle_refusal`](crate::ServiceShard::handle_refusal).
-    Verify(Submission),
+    /// Pass it to [`handle_submission`](crate::AdmissionQueue::handle_submission).
+    Admit(Submission),
     /// Send the messages of [`Receipts::build_messages`].
     SendReceipts(ConnectionId, Receipts),
     /// Send a [`dimora_types::NodeMessage::Refusal`] of a request that had been admitted.

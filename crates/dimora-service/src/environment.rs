@@ -1,7 +1,6 @@
 //! What admission reads of the rest of the node.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dimora_types::{Directory, Refusal, ReplicaStatus, Role, SignedRequest};
 
@@ -50,12 +49,6 @@ impl Environment<'_> {
         let bank = request.submitter().as_bank();
         let bank = bank.and_then(|id| self.directory.get_bank(id));
         bank.is_some_and(|bank| !bank.is_suspended)
-    }
-
-    /// Returns the time that the node's batches take to be certified now. It is never zero.
-    pub(crate) fn get_certification_time(&self) -> Duration {
-        let time_ms = self.status.certification_baseline_ms + self.status.certification_delay_ms;
-        Duration::from_millis(time_ms.max(1))
     }
 }
 

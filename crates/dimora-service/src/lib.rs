@@ -7,7 +7,7 @@
 //! |---|---|---|---|
 //! | [`ServiceShard`] | shard of the banks | requests, refusals, finished blocks, the core's status | [`Effect`]s |
 //! | [`BlockMatcher`] | node | executed blocks and their certificates | [`FinishedBlock`]s, for every shard |
-//! | [`ShareController`] | node | a sample of the load every 100 ms | the share in [`ServiceLimits`] |
+//! | [`AdmissionQueue`] | node | the shards' admitted requests, the core's window and status | [`Verdict`]s |
 //! | [`TurnMonitor`] | connection | how long the connection waited to be read | whether it is behind |
 //! | [`TrafficLimits`] | key | bytes and queries | when to read again, and refusals |
 //!
@@ -20,9 +20,11 @@
 //! Invariant: each connection that waits for an admitted request gets a receipt or a refusal.
 //! A refusal is never an outcome: the request may still settle.
 
+mod admission_queue;
 mod block_matcher;
 mod effect;
 mod environment;
+mod fair_queue;
 mod limit;
 mod limits;
 mod member;
@@ -32,8 +34,6 @@ mod receipts;
 mod recent_receipts;
 mod shard;
 mod shard_id;
-mod share;
-mod share_controller;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -41,6 +41,7 @@ mod token_bucket;
 mod traffic;
 mod turn;
 
+pub use admission_queue::{AdmissionQueue, Verdict};
 pub use block_matcher::{BlockMatcher, FinishedBlock};
 pub use effect::{ConnectionId, Effect};
 pub use environment::{Environment, KeyChecks, check_availability};
@@ -49,7 +50,6 @@ pub use limits::{BankLimits, QueueDelays, ServiceLimits};
 pub use receipts::{CertifiedBlock, Receipts};
 pub use shard::{Origin, ServiceShard};
 pub use shard_id::ShardId;
-pub use share_controller::ShareController;
 pub use submission::Submission;
 pub use token_bucket::TokenBucket;
 pub use traffic::TrafficLimits;

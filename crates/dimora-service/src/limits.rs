@@ -14,10 +14,6 @@ const ANONYMOUS_BYTES_PER_S: usize = 2 << 20;
 /// moves no money, and execution checks the signatures inside the others on its one thread.
 const RESTRICTED_BYTES_PER_S: usize = 64 << 10;
 
-/// The bytes that a member may submit per certification time. They go to every peer ahead of other
-/// members' requests, and take 50 ms of a 1 Gbit/s link that serves 12 peers.
-const WINDOW_BYTES: usize = 512 << 10;
-
 /// The time per second for which one bank's old ids may keep every node reading its disk. A bank that
 /// uses all of 13 entry nodes then takes half of the thread that prepares blocks.
 const OLD_ID_US_PER_S: usize = 40_000;
@@ -32,7 +28,7 @@ const MAX_UNCERTIFIED_OUTCOME_COUNT: usize = 1 << 20;
 
 const MAX_RECENT_OUTCOME_COUNT: usize = 1 << 18;
 
-/// The queueing delays above which the node counts as congested, and reduces each bank's share.
+/// The queueing delays that the stages reach in an overload. They serve monitoring only.
 const MAX_ADMISSION_DELAY_MS: usize = 50;
 const MAX_CERTIFICATION_DELAY_MS: usize = 100;
 const MAX_EXECUTION_DELAY_MS: usize = 100;
@@ -84,25 +80,12 @@ impl QueueDelays {
             execution_ms: create_limit("execution_delay_ms", MAX_EXECUTION_DELAY_MS),
         }
     }
-
-    /// Returns the longest delay relative to its limit.
-    pub(crate) fn compute_pressure(&self) -> f64 {
-        [
-            &self.admission_ms,
-            &self.certification_ms,
-            &self.execution_ms,
-        ]
-        .map(|limit| limit.usage() as f64 / limit.capacity() as f64)
-        .into_iter()
-        .fold(0.0, f64::max)
-    }
 }
 
 /// The limits of one node. Clones share their usage. Metrics carry no per-bank label, so a per-bank
 /// limit shows the usage of the member that was served last.
 #[derive(Clone)]
 pub struct ServiceLimits {
-    pub(crate) window: Limit,
     pub(crate) member_bytes: Limit,
     pub(crate) anonymous_bytes: Limit,
     pub(crate) restricted_bytes: Limit,
@@ -113,8 +96,10 @@ pub struct ServiceLimits {
     pub(crate) turn_delay_ms: Limit,
     /// Its usage is the sum over all shards.
     pub(crate) pending_bytes: Limit,
-    /// Its usage is the part of the largest share that has been taken away.
-    pub(crate) share_reduction: Limit,
+    /// Its usage is the current size of the lane's admission window.
+    pub(crate) window_bytes: Limit,
+    /// The requests that wait for room in that window.
+    pub(crate) queued_bytes: Limit,
     pub(crate) uncertified_outcomes: Limit,
     pub(crate) recent_outcomes: Limit,
     pub(crate) queue_delays: QueueDelays,
@@ -135,7 +120,6 @@ impl ServiceLimits {
         let create_scaled =
             |name, capacity: usize| create_limit(name, capacity * machine_scale.get());
         Self {
-            window: create_scaled("bank_window_bytes", WINDOW_BYTES),
             member_bytes: create_scaled("bank_bytes_per_s", MEMBER_BYTES_PER_S),
             anonymous_bytes: create_limit("anonymous_bytes_per_s", ANONYMOUS_BYTES_PER_S),
             restricted_bytes: create_limit("restricted_bytes_per_s", RESTRICTED_BYTES_PER_S),
@@ -145,7 +129,8 @@ impl ServiceLimits {
             old_id_us: create_limit("bank_old_id_us_per_s", OLD_ID_US_PER_S),
             turn_delay_ms: create_limit("session_delay_ms", MAX_TURN_DELAY_MS),
             pending_bytes: create_limit("pending_bytes", max_pending_bytes),
-            share_reduction: create_limit("bank_share_bytes", max_pending_bytes / 2),
+            window_bytes: create_limit("admission_window_bytes", max_pending_bytes),
+            queued_bytes: create_limit("admission_queue_bytes", max_pending_bytes),
             uncertified_outcomes: create_limit(
                 "uncertified_outcomes",
                 MAX_UNCERTIFIED_OUTCOME_COUNT,
@@ -153,15 +138,5 @@ impl ServiceLimits {
             recent_outcomes: create_scaled("recent_outcomes", MAX_RECENT_OUTCOME_COUNT),
             queue_delays,
         }
-    }
-
-    /// Returns the bytes that one member may have pending now.
-    pub(crate) fn get_share_bytes(&self) -> usize {
-        self.share_reduction.capacity() - self.share_reduction.usage()
-    }
-
-    pub(crate) fn set_share_bytes(&self, share_bytes: usize) {
-        let reduction_bytes = self.share_reduction.capacity() - share_bytes;
-        self.share_reduction.set_usage(reduction_bytes);
     }
 }

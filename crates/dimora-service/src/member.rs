@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use dimora_types::{Operation, Refusal, SignedRequest, Submitter};
 
-use crate::limit::Limit;
 use crate::limits::ServiceLimits;
 use crate::old_ids::OldIdLimit;
 use crate::traffic::RateLimit;
@@ -18,9 +17,6 @@ const MAX_COMMAND_SIGNATURE_BYTES: usize = 4 << 10;
 /// No ordered read is larger, so a larger request need not be decoded.
 const MAX_READ_BYTES: usize = 512;
 
-/// The least charge to the window per operation. No encoded transfer is smaller.
-const MIN_OPERATION_BYTES: usize = 24;
-
 /// For this long after an invalid signature, a member's requests are verified one by one.
 const SUSPICION_DURATION: Duration = Duration::from_secs(30);
 
@@ -29,47 +25,7 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(30);
 const MIN_SUSPECT_COST: usize = 20;
 const MAX_SUSPECT_REQUESTS_PER_S: usize = 2500;
 
-/// Estimates a member's uncertified bytes as a bucket that drains one window per certification time.
-/// The exact figure is known only after the signature check, which a refusal must not cost.
-struct Window {
-    level_bytes: f64,
-    counted_at: Instant,
-    limit: Limit,
-}
-
-impl Window {
-    fn new(limit: Limit, now: Instant) -> Self {
-        Self {
-            level_bytes: 0.0,
-            counted_at: now,
-            limit,
-        }
-    }
-
-    fn take_bytes(
-        &mut self,
-        byte_count: usize,
-        certification_time: Duration,
-        now: Instant,
-    ) -> Result<(), Refusal> {
-        let capacity = self.limit.capacity() as f64;
-        let elapsed = now - self.counted_at;
-        self.counted_at += elapsed;
-        let drained_bytes = capacity * elapsed.div_duration_f64(certification_time);
-        self.level_bytes = (self.level_bytes - drained_bytes).max(0.0);
-        self.limit
-            .set_usage(self.level_bytes.min(capacity) as usize);
-        if self.level_bytes >= capacity {
-            self.limit.record_hit();
-            return Err(Refusal::Overloaded);
-        }
-        self.level_bytes += byte_count as f64;
-        Ok(())
-    }
-}
-
 pub struct Member {
-    window: Window,
     restricted_bytes: RateLimit,
     writes: RateLimit,
     reads: RateLimit,
@@ -80,7 +36,6 @@ pub struct Member {
 impl Member {
     pub fn new(limits: &ServiceLimits, now: Instant) -> Self {
         Self {
-            window: Window::new(limits.window.clone(), now),
             restricted_bytes: RateLimit::new(&limits.restricted_bytes, now),
             writes: RateLimit::new(&limits.writes, now),
             reads: RateLimit::new(&limits.reads, now),
@@ -119,12 +74,7 @@ impl Member {
         self.restricted_bytes.take_tokens(token_count as f64, now)
     }
 
-    pub fn charge_request(
-        &mut self,
-        request: &SignedRequest,
-        certification_time: Duration,
-        now: Instant,
-    ) -> Result<(), Refusal> {
+    pub fn charge_request(&mut self, request: &SignedRequest, now: Instant) -> Result<(), Refusal> {
         let is_suspect = self.is_suspect(now);
         let rate = if request.item_count() > 0 {
             &mut self.writes
@@ -135,28 +85,6 @@ impl Member {
             true => MIN_SUSPECT_COST.max(rate.get_tokens_per_s() / MAX_SUSPECT_REQUESTS_PER_S),
             false => 1,
         };
-        rate.take_tokens(token_count as f64, now)?;
-        let byte_count =
-            (request.encoded_len()).max(request.operation_count() * MIN_OPERATION_BYTES);
-        self.window.take_bytes(byte_count, certification_time, now)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn window_admits_its_capacity_once_per_certification_time() {
-        let start = Instant::now();
-        let time = Duration::from_millis(80);
-        let mut window = Window::new(Limit::new(1000), start);
-        let count_admitted = |now| {
-            (0..50)
-                .filter(|_| window.take_bytes(100, time, now).is_ok())
-                .count()
-        };
-        let counts = [start, start + time / 2, start + 10 * time].map(count_admitted);
-        assert_eq!(counts, [10, 5, 10]);
+        rate.take_tokens(token_count as f64, now)
     }
 }

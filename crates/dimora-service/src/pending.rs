@@ -1,9 +1,7 @@
-//! The requests that one shard has admitted and not yet answered, and the admission policy.
+//! The requests that one shard has admitted and not yet answered.
 //!
-//! A member is admitted within its share, and always if it has nothing pending. The share
-//! follows the queues that load causes. A stalled master is not one of them, because lanes must keep
-//! flowing during a replacement (R4). The table then fills, and a member may hold as much of it as is
-//! still free, so the busiest are refused first and everyone is admitted again as soon as it drains.
+//! Lanes keep flowing while the master is stalled (R4), so the table then fills. A member may hold as much
+//! of it as is still free, so the busiest are refused first and everyone is admitted again as soon as it drains.
 //!
 //! The shards' tables have one capacity together. Shards that admit at the same instant can exceed
 //! it by one request each.
@@ -26,7 +24,7 @@ pub struct PendingTable {
     requests: HashMap<Digest, PendingRequest>,
     /// Holds only the members that have a pending request.
     member_bytes: HashMap<Submitter, usize>,
-    limits: ServiceLimits,
+    pending_bytes: Limit,
 }
 
 pub struct PendingRequest {
@@ -42,7 +40,7 @@ impl PendingTable {
         Self {
             requests: HashMap::default(),
             member_bytes: HashMap::default(),
-            limits: limits.clone(),
+            pending_bytes: limits.pending_bytes.clone(),
         }
     }
 
@@ -52,6 +50,10 @@ impl PendingTable {
 
     pub fn has_member(&self, submitter: Submitter) -> bool {
         self.member_bytes.contains_key(&submitter)
+    }
+
+    pub fn has_request(&self, digest: &Digest) -> bool {
+        self.requests.contains_key(digest)
     }
 
     pub fn get_request_mut(&mut self, digest: &Digest) -> Option<&mut PendingRequest> {
@@ -68,12 +70,12 @@ impl PendingTable {
     ) -> Result<(), Refusal> {
         let submitter = request.submitter();
         let byte_count = request.encoded_len();
-        if let Some(limit) = self.find_blocking_limit(submitter, byte_count) {
-            limit.record_hit();
+        if !self.has_room(submitter, byte_count) {
+            self.pending_bytes.record_hit();
             return Err(Refusal::Overloaded);
         }
         *self.member_bytes.entry(submitter).or_default() += byte_count;
-        self.limits.pending_bytes.add_usage(byte_count);
+        self.pending_bytes.add_usage(byte_count);
         let pending = PendingRequest {
             waiters: smallvec![waiter],
             admitted_at: now,
@@ -84,19 +86,15 @@ impl PendingTable {
         Ok(())
     }
 
-    fn find_blocking_limit(&self, submitter: Submitter, byte_count: usize) -> Option<&Limit> {
+    fn has_room(&self, submitter: Submitter, byte_count: usize) -> bool {
         let member_bytes = self.member_bytes.get(&submitter).copied().unwrap_or(0);
-        if member_bytes > 0 && member_bytes + byte_count > self.limits.get_share_bytes() {
-            return Some(&self.limits.share_reduction);
-        }
-        let total_bytes = &self.limits.pending_bytes;
-        let free_bytes = total_bytes.capacity().saturating_sub(total_bytes.usage());
-        (member_bytes + byte_count > free_bytes).then_some(total_bytes)
+        let free_bytes = (self.pending_bytes.capacity()).saturating_sub(self.pending_bytes.usage());
+        member_bytes + byte_count <= free_bytes
     }
 
     pub fn remove_request(&mut self, digest: &Digest) -> Option<PendingRequest> {
         let pending = self.requests.remove(digest)?;
-        self.limits.pending_bytes.subtract_usage(pending.byte_count);
+        self.pending_bytes.subtract_usage(pending.byte_count);
         if let Entry::Occupied(mut entry) = self.member_bytes.entry(pending.submitter) {
             *entry.get_mut() -= pending.byte_count;
             if *entry.get() == 0 {
@@ -104,10 +102,6 @@ impl PendingTable {
             }
         }
         Some(pending)
-    }
-
-    pub fn find_max_member_bytes(&self) -> usize {
-        self.member_bytes.values().copied().max().unwrap_or(0)
     }
 
     /// Returns the age of the oldest request. It visits every request.

@@ -77,7 +77,7 @@ impl ServiceShard {
         if !env.is_from_active_bank(&request) {
             member.charge_restricted(&request, now)?;
         }
-        member.charge_request(&request, env.get_certification_time(), now)?;
+        member.charge_request(&request, now)?;
         if is_resend && let Some(receipts) = self.recent_receipts.find_receipt(&request) {
             (self.effects).push_back(Effect::SendReceipts(origin.connection, receipts));
             return Ok(());
@@ -97,7 +97,7 @@ impl ServiceShard {
         (member.old_ids).charge_request(request.transfer_count(), estimate, now)?;
         self.pending
             .insert_request(&request, origin.connection, now)?;
-        self.effects.push_back(Effect::Verify(Submission {
+        self.effects.push_back(Effect::Admit(Submission {
             request,
             is_resend,
             is_suspect: member.is_suspect(now),
@@ -105,16 +105,19 @@ impl ServiceShard {
         Ok(())
     }
 
+    /// Returns false once the request has been answered, as by a copy in another lane.
+    pub fn is_pending(&self, request: &SignedRequest) -> bool {
+        self.pending.has_request(&request.digest())
+    }
+
     /// The connection's requests stay pending, since they still occupy the pipeline.
     pub fn handle_close(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
     }
 
-    /// The signature check or the core has refused the request of an [`Effect::Verify`].
+    /// The queue, the signature check or the core has refused the request of an [`Effect::Admit`].
     pub fn handle_refusal(&mut self, request: &SignedRequest, refusal: &Refusal, now: Instant) {
-        if *refusal == Refusal::Overloaded {
-            self.limits.queue_delays.certification_ms.record_hit();
-        } else if *refusal == Refusal::InvalidSignature
+        if *refusal == Refusal::InvalidSignature
             && let Some(member) = self.members.get_mut(&request.public_key())
         {
             member.record_invalid_signature(now);
@@ -162,11 +165,6 @@ impl ServiceShard {
     /// Only [`Self::handle_tick`] changes it.
     pub fn poll_deadline(&self) -> Instant {
         self.next_expiry_at
-    }
-
-    /// Returns the pending bytes of the member that has the most.
-    pub fn find_max_member_bytes(&self) -> usize {
-        self.pending.find_max_member_bytes()
     }
 
     fn answer_requests(&mut self, block: &Arc<CertifiedBlock>, now: Instant) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_consensus::{Admission, Core, Now};
+use dimora_consensus::{Admission, Core, Now, compute_window_bytes};
 use dimora_types::{Refusal, SignedRequest};
 
 use crate::environment::check_quorum_and_role;
@@ -16,7 +16,13 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Queues the request for the node's lane. The caller must have verified its signature.
+    /// Returns what the request takes of the admission window, and of its member's fair share.
+    pub fn get_window_bytes(&self) -> usize {
+        compute_window_bytes(self.request.encoded_len(), self.request.operation_count())
+    }
+
+    /// Queues the request for the node's lane. The caller must have verified its signature, and
+    /// should skip a resend that is no longer [pending](crate::ServiceShard::is_pending).
     pub fn submit_to_core(
         &self,
         core: &mut dyn Core,

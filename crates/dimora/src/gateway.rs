@@ -95,6 +95,8 @@ impl Command {
             .transpose()?
             .unzip();
         let (client, _) = self.client.start_bank_client().await?;
+        // The gateway's callers hear of an overload at once.
+        let client = client.with_overload_retries(false);
         // A server has no deadline for its start, and must not resolve banks in a forked file.
         while let Err(error) = client.check_comparison() {
             print_diagnostic(format_args!("warning: {error}"));

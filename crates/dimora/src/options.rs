@@ -145,7 +145,8 @@ impl ClientOptions {
             timeout: self.timeout,
             ..ClientConfig::default()
         };
-        Client::new(context, key, config).with_context(|| {
+        let client = Client::new(context, key, config).map(|it| it.with_overload_retries(true));
+        client.with_context(|| {
             format!(
                 "unknown key {} (for a new key, run `dimora cluster update`)",
                 self.key.display()

@@ -45,6 +45,15 @@ struct State {
 }
 
 impl DetailsKeyring {
+    /// See [`Client::with_overload_retries`].
+    pub fn with_overload_retries(&self) -> Self {
+        let client = self.client.with_overload_retries(true);
+        Self {
+            client,
+            ..self.clone()
+        }
+    }
+
     /// Reads nothing yet. A missing file at `secret_path` is derived from `signing_key`, so that all
     /// processes with that key get the same first details key. Without `signing_key` it is random,
     /// and must be copied to them.

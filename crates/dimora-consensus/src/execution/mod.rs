@@ -21,7 +21,7 @@ use crate::notice::{Notice, Notices};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 pub use delivery::Delivery;
-use replies::ReplyCollector;
+pub use replies::ReplyCollector;
 
 /// Half a window of blocks, and at least this many, may be on their way to the disk or in the
 /// executor's queue. With fewer, a node with slow syncs logs less than a quorum may commit (W8).

@@ -58,6 +58,7 @@ impl Collection {
 #[derive(Debug)]
 pub struct ReplyCollector {
     executed_height: Height,
+    certified_height: Height,
     collections: BTreeMap<Height, Collection>,
     /// The headers that this node has yet to sign, in ascending order.
     unsigned_headers: VecDeque<BlockHeader>,
@@ -67,6 +68,7 @@ impl ReplyCollector {
     pub fn new(executed_height: Height) -> Self {
         Self {
             executed_height,
+            certified_height: executed_height,
             collections: BTreeMap::new(),
             unsigned_headers: VecDeque::new(),
         }
@@ -82,6 +84,18 @@ impl ReplyCollector {
 
     pub fn executed_height(&self) -> Height {
         self.executed_height
+    }
+
+    /// Returns the highest executed block that has a certificate.
+    pub fn certified_height(&self) -> Height {
+        self.certified_height
+    }
+
+    /// Returns the highest block for which `quorum` nodes have replied, or else the last executed one.
+    pub fn find_quorum_height(&self, quorum: usize) -> Height {
+        let mut unexecuted = self.collections.range(self.executed_height + 1..);
+        let highest = unexecuted.rfind(|(_, collection)| collection.replies.len() >= quorum);
+        highest.map_or(self.executed_height, |(height, _)| *height)
     }
 
     fn get_collection(&mut self, height: Height) -> Option<&mut Collection> {
@@ -157,6 +171,7 @@ impl ReplyCollector {
             }),
             Some(certificate) => {
                 self.collections.remove(&height);
+                self.certified_height = self.certified_height.max(height);
                 Ok(Some(certificate))
             }
             None => Ok(None),

@@ -1,6 +1,7 @@
 //! Hands the batches of the master's committed cuts over to their blocks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_types::{Block, Cut, SignedBatch};
 
@@ -78,11 +79,18 @@ impl Lanes {
             .flat_map(|lane| lane.store.take_abandoned())
     }
 
+    /// Notes that `block_count` further delivered blocks have been passed to the executor.
+    pub fn record_durable_blocks(&mut self, block_count: usize, uptime: Duration) {
+        self.ack_pacer.executor.record_blocks(block_count, uptime);
+    }
+
     /// Notes that the oldest delivered block that awaited execution is executed.
-    pub fn record_execution(&mut self) {
-        for lane in &mut self.lanes {
-            lane.pacing.unexecuted.pop_front();
-        }
+    pub fn record_execution(&mut self, uptime: Duration) {
+        let loads = (self.lanes.iter_mut()).filter_map(|lane| lane.pacing.unexecuted.pop_front());
+        let operation_count = loads.map(|load| load.operation_count).sum();
+        self.ack_pacer
+            .executor
+            .record_execution(operation_count, uptime);
     }
 
     /// Frees the delivered batches up to `cut`, which were kept for peers that are slightly behind.

@@ -7,10 +7,8 @@ mod ack_pacing;
 mod batches;
 mod blocks;
 mod epochs;
-mod execution_share;
 mod floors;
 mod lane;
-mod lane_rate;
 mod verification;
 
 use std::ops::Deref;
@@ -29,7 +27,7 @@ use crate::timers::ConditionTimer;
 use ack_pacing::AckPacer;
 pub use ack_pacing::Backlog;
 pub use blocks::Availability;
-pub use lane::{Lane, Load, build_cut_certificate, build_tip_certificates, compute_batch_size};
+pub use lane::{Lane, build_cut_certificate, build_tip_certificates, compute_batch_size};
 use verification::Verifier;
 
 #[derive(Debug)]

@@ -1,110 +1,116 @@
-//! Bounds the bytes that this node has admitted and not seen certified, while certificates take longer
-//! than a target. The excess is refused, so a full link or a slow quorum leaves no lasting backlog.
+//! L4: the bytes that this node may have admitted and not seen certified.
 //!
-//! A longer route or a pause must not be taken for a queue. It raises the delay in one step, so a limit
-//! starts only if the delay goes on rising. And decreases that cost throughput without shortening the
-//! delay are undone. Both raise the target for as long as the delay stays.
+//! A batch that was sealed with `n` bytes in flight and took `d` to be certified shows a rate of `n / d`.
+//! The window is that rate times a target delay, so the lane's queue is bounded in time, whichever of the
+//! links, disks, verifiers or the peers' limits on acks is the bottleneck. No primary has a part in a
+//! certificate, so a slow master cannot throttle the load that exposes it.
 //!
-//! The limit changes once per round, which ends when a batch that was sealed in it is certified.
+//! A longer route looks like a queue, but a smaller window does not shorten it. `route_delay.rs` tells
+//! them apart.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dimora_types::{Height, Submitter};
+use dimora_types::Height;
 
-use crate::lanes::{Lane, Load};
+use super::route_delay::{RouteDelay, Sample};
+use crate::config::MIN_WINDOW_BYTES;
+use crate::peers::CertificationTime;
 
-/// The target is this much above twice the expected time to a certificate.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
-/// A raised target is this multiple of the shortest delay. Below 2, so that halving a queue lowers it.
-const RAISE_FACTOR: f64 = 1.5;
-/// Below this fraction of the target the limit grows by a half per round, and above it by an eighth.
-const FAST_GROWTH_RATIO: f64 = 0.7;
+/// The time constants with which the window follows late certificates, and returns to its initial size.
+const DECREASE_TIME: Duration = Duration::from_millis(200);
+const RESET_TIME: Duration = Duration::from_secs(2);
 
-const MIN_LIMIT_BYTES: usize = 16 << 10;
-/// Part of each increase, so that the lanes which share a link converge on equal limits.
-const INCREMENT_BYTES: usize = 4 << 10;
+/// The window grows by at most this factor per certification time.
+const MAX_GROWTH_FACTOR: f64 = 2.0;
 
-/// The limit is lifted after this time without a refusal or a late round.
-const LIMIT_DURATION: Duration = Duration::from_secs(10);
+const BATCHES_PER_WINDOW: usize = 4;
 
-/// The late rounds in a row after which the target rises if the throughput has halved.
-const MIN_LATE_ROUND_COUNT: u32 = 2;
-/// The target rises after this many in any case, since hostile lanes can keep up the throughput.
-const MAX_LATE_ROUND_COUNT: u32 = 10;
-/// The factor by which the peak throughput decays per round.
-const PEAK_DECAY: f64 = 0.95;
+/// One late certificate may follow a pause, so it moves the window at most this far towards its estimate.
+const MAX_SAMPLE_WEIGHT: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug)]
 struct SealedBatch {
     height: Height,
     byte_count: usize,
+    /// The uncertified bytes up to and including this batch, when it was sealed.
+    in_flight_bytes: usize,
     sealed_at: Duration,
+    was_calm: bool,
 }
 
-#[derive(Debug, Default)]
-struct Round {
-    started_at: Duration,
-    /// What each member was admitted.
-    member_bytes: foldhash::HashMap<Submitter, usize>,
-    has_refusal: bool,
-    is_first: bool,
-    /// Of all lanes.
-    certified_bytes: usize,
-}
-
-#[derive(Debug, Default)]
-struct Limit {
-    byte_count: usize,
-    /// The limit before the late rounds.
-    timely_byte_count: usize,
-    expires_at: Duration,
-    round: Round,
-    /// The late rounds with a refusal since the last timely round.
-    late_round_count: u32,
-    peak_bytes_per_s: f64,
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct AdmissionWindow {
-    /// What the least round trips of the last minutes and the syncs of a quorum take.
-    expected_time: Duration,
-    /// Falls with the shortest time to a certificate.
-    raised_target: Duration,
-    /// The lane's window bounds them.
+    limit_bytes: f64,
+    /// An idle lane admits this much at once. Only a delay above [`RouteDelay::get_max_target`] lowers
+    /// the window further.
+    initial_bytes: f64,
+    /// The lane's window of heights bounds them.
     uncertified: VecDeque<SealedBatch>,
     uncertified_bytes: usize,
-    /// For each lane, the certified height up to which its bytes are counted.
-    counted_heights: Vec<Height>,
-    limit: Option<Limit>,
+    route: RouteDelay,
+    sampled_at: Duration,
+    queueing_until: Duration,
 }
 
 impl AdmissionWindow {
-    pub fn set_expected_time(&mut self, expected_time: Duration) {
-        self.expected_time = expected_time;
+    pub fn new(initial_bytes: usize) -> Self {
+        let initial_bytes = initial_bytes as f64;
+        Self {
+            limit_bytes: initial_bytes,
+            initial_bytes,
+            uncertified: VecDeque::new(),
+            uncertified_bytes: 0,
+            route: RouteDelay::default(),
+            sampled_at: Duration::ZERO,
+            queueing_until: Duration::ZERO,
+        }
     }
 
-    /// Charges a request, unless its member has had as much in this round as is still free. So the
-    /// busiest are refused first, and a request of any size passes while the lane is below its limit.
-    pub fn try_admit_request(
-        &mut self,
-        submitter: Submitter,
-        byte_count: usize,
-        unsealed_bytes: usize,
-    ) -> bool {
-        let Some(limit) = &mut self.limit else {
-            return true;
-        };
-        let used_bytes = self.uncertified_bytes + unsealed_bytes;
-        let member_bytes = limit.round.member_bytes.entry(submitter).or_default();
-        // Without a batch on its way, the round would not end.
-        let has_room = used_bytes == 0 || used_bytes + *member_bytes < limit.byte_count;
-        if has_room {
-            *member_bytes += byte_count;
-        } else {
-            limit.round.has_refusal = true;
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes as usize
+    }
+
+    /// Peers pace their acks by whole batches, so a large one would make the certificates come in bursts.
+    /// But the lane may have only `max_batch_count` uncertified batches, which must not limit its rate.
+    pub fn get_max_batch_bytes(&self, max_batch_count: Height) -> usize {
+        match self.uncertified.len() + BATCHES_PER_WINDOW < max_batch_count as usize {
+            true => self.limit_bytes() / BATCHES_PER_WINDOW,
+            false => usize::MAX,
         }
-        has_room
+    }
+
+    pub fn uncertified_bytes(&self) -> usize {
+        self.uncertified_bytes
+    }
+
+    /// Returns how long a batch takes to be certified without a queue.
+    pub fn get_baseline(&self) -> Duration {
+        self.route.get_baseline()
+    }
+
+    /// Returns by how much the oldest uncertified batch is older than the baseline.
+    pub fn get_queueing_delay(&self, uptime: Duration) -> Duration {
+        let oldest = self.uncertified.front();
+        oldest.map_or(Duration::ZERO, |batch| {
+            uptime.saturating_sub(batch.sealed_at + self.get_baseline())
+        })
+    }
+
+    /// Returns true if batches have queued in the last seconds.
+    pub fn is_congested(&self, uptime: Duration) -> bool {
+        uptime < self.queueing_until
+    }
+
+    /// Returns true if a batch is late, and none has been certified for the target delay.
+    pub fn is_stalled(&self, uptime: Duration) -> bool {
+        let oldest = self.uncertified.front();
+        oldest
+            .is_some_and(|it| uptime > it.sealed_at.max(self.sampled_at) + self.route.get_target())
+    }
+
+    pub fn set_expected_time(&mut self, time: CertificationTime) {
+        self.route.set_expected_time(time);
     }
 
     pub fn record_batch(&mut self, height: Height, byte_count: usize, uptime: Duration) {
@@ -112,119 +118,63 @@ impl AdmissionWindow {
         self.uncertified.push_back(SealedBatch {
             height,
             byte_count,
+            in_flight_bytes: self.uncertified_bytes,
             sealed_at: uptime,
+            was_calm: self.route.is_calm(),
         });
     }
 
-    /// Adds what `lanes` have had certified since the last call to the round's throughput.
-    pub fn count_certified_bytes(&mut self, lanes: &[Lane]) {
-        self.counted_heights.resize(lanes.len(), 0);
-        for (lane, counted_height) in lanes.iter().zip(&mut self.counted_heights) {
-            let heights = *counted_height + 1..=lane.certified().height;
-            *counted_height = *heights.end();
-            if let Some(limit) = &mut self.limit {
-                let batches = heights.map_while(|height| lane.store().get(height));
-                limit.round.certified_bytes += batches.collect::<Load>().bytes;
-            }
-        }
-    }
-
-    pub fn record_certified(&mut self, own_height: Height, uptime: Duration) {
+    pub fn record_certified(&mut self, certified_height: Height, uptime: Duration) {
         let mut newest = None;
-        while let Some(batch) = self.uncertified.pop_front_if(|it| it.height <= own_height) {
+        while let Some(batch) = (self.uncertified).pop_front_if(|it| it.height <= certified_height)
+        {
             self.uncertified_bytes -= batch.byte_count;
             newest = Some(batch);
         }
         let Some(batch) = newest else { return };
-        let delay = uptime - batch.sealed_at;
-        self.raised_target = self.raised_target.min(delay.mul_f64(RAISE_FACTOR));
-        let least_target = self.expected_time * 2 + MAX_QUEUE_DELAY;
-        let target = least_target.max(self.raised_target);
-        match &mut self.limit {
-            None if delay > target && target == least_target => {
-                self.raised_target = delay.mul_f64(RAISE_FACTOR);
-            }
-            None if delay > target => {
-                // The batches in flight see one direction of a longer route, so it comes in two steps.
-                self.raised_target = delay.mul_f64(RAISE_FACTOR);
-                let byte_count = get_min_limit(delay).max(self.uncertified_bytes);
-                self.limit = Some(Limit {
-                    byte_count,
-                    timely_byte_count: byte_count,
-                    expires_at: uptime + LIMIT_DURATION,
-                    round: Round {
-                        is_first: true,
-                        ..Round::new(uptime)
-                    },
-                    ..Limit::default()
-                });
-            }
-            Some(limit) if batch.sealed_at > limit.round.started_at => {
-                self.finish_round(delay, target, uptime);
-            }
-            // The first round has the whole backlog ahead of it, so its end would come too late.
-            Some(limit) if delay > target && limit.round.is_first => {
-                limit.round = Round::new(uptime);
-                limit.expires_at = uptime + LIMIT_DURATION;
-                limit.halve_bytes(delay);
-            }
-            _ => {}
+        let delay = (uptime - batch.sealed_at).max(Duration::from_millis(1));
+        let is_near = |bound: f64| (0.9..1.1).contains(&(self.limit_bytes / bound));
+        let sample = Sample {
+            in_flight_bytes: batch.in_flight_bytes,
+            delay,
+            is_window_full: 2 * batch.in_flight_bytes > self.limit_bytes(),
+            is_window_minimal: is_near(self.initial_bytes) || is_near(get_min_bytes(delay)),
+            was_calm: batch.was_calm,
+            elapsed: uptime - self.sampled_at,
+        };
+        self.sampled_at = uptime;
+        self.route.record_sample(sample);
+        if sample.delay > (self.get_baseline() + self.route.get_target()) / 2 {
+            self.queueing_until = uptime + RESET_TIME;
         }
+        self.adjust_limit(sample);
     }
 
-    fn finish_round(&mut self, delay: Duration, target: Duration, uptime: Duration) {
-        let Some(limit) = &mut self.limit else { return };
-        let round = std::mem::replace(&mut limit.round, Round::new(uptime));
-        let bytes_per_s = round.certified_bytes as f64 / (uptime - round.started_at).as_secs_f64();
-        limit.peak_bytes_per_s = bytes_per_s.max(limit.peak_bytes_per_s * PEAK_DECAY);
-        if delay > target {
-            limit.halve_bytes(delay);
-            limit.late_round_count += u32::from(round.has_refusal);
+    fn adjust_limit(&mut self, sample: Sample) {
+        let bytes_per_s = sample.in_flight_bytes as f64 / sample.delay.as_secs_f64();
+        let target = self.route.get_target();
+        let max_target = self.route.get_max_target();
+        let mut lower_bound = bytes_per_s * max_target.as_secs_f64();
+        if sample.delay <= max_target {
+            lower_bound = lower_bound.max(self.limit_bytes);
+        }
+        let estimate = (bytes_per_s * target.as_secs_f64())
+            .min(sample.in_flight_bytes as f64 * MAX_GROWTH_FACTOR)
+            .max(lower_bound.min(self.initial_bytes))
+            .max(get_min_bytes(sample.delay));
+        if sample.delay <= target {
+            let weight = sample.elapsed.div_duration_f64(RESET_TIME).min(1.0);
+            self.limit_bytes += (self.initial_bytes - self.limit_bytes) * weight;
         } else {
-            limit.late_round_count = 0;
-            if round.has_refusal {
-                let divisor = if delay < target.mul_f64(FAST_GROWTH_RATIO) {
-                    2
-                } else {
-                    8
-                };
-                limit.byte_count += limit.byte_count / divisor + INCREMENT_BYTES;
-            }
-            limit.timely_byte_count = limit.byte_count;
+            let weight = sample.elapsed.div_duration_f64(DECREASE_TIME);
+            self.limit_bytes += (estimate - self.limit_bytes) * weight.min(MAX_SAMPLE_WEIGHT);
         }
-        if round.has_refusal || delay > target {
-            limit.expires_at = uptime + LIMIT_DURATION;
-        }
-        let has_lost_throughput = limit.late_round_count >= MIN_LATE_ROUND_COUNT
-            && bytes_per_s < limit.peak_bytes_per_s / 2.0;
-        // Lifting the limit instead would admit the banks' whole backlog if the delay is a queue.
-        if has_lost_throughput || limit.late_round_count >= MAX_LATE_ROUND_COUNT {
-            self.raised_target = delay.mul_f64(RAISE_FACTOR);
-            limit.byte_count = limit.timely_byte_count;
-            limit.late_round_count = 0;
-        }
-        self.limit.take_if(|limit| uptime >= limit.expires_at);
+        self.limit_bytes = self.limit_bytes.max(estimate);
     }
 }
 
-/// The least limit admits `MIN_LIMIT_BYTES` per second, since a lane with less causes no queue.
-fn get_min_limit(delay: Duration) -> usize {
-    (MIN_LIMIT_BYTES as f64 * delay.as_secs_f64().max(1.0)) as usize
-}
-
-impl Limit {
-    fn halve_bytes(&mut self, delay: Duration) {
-        self.byte_count = get_min_limit(delay).max(self.byte_count / 2);
-    }
-}
-
-impl Round {
-    fn new(started_at: Duration) -> Self {
-        Self {
-            started_at,
-            ..Self::default()
-        }
-    }
+fn get_min_bytes(delay: Duration) -> f64 {
+    MIN_WINDOW_BYTES as f64 * delay.as_secs_f64().max(1.0)
 }
 
 #[cfg(test)]

@@ -1,14 +1,16 @@
 //! The owner's side of a lane: admits requests and seals them into batches.
 //!
-//! This is the only component that refuses a request (L4). The limits on acks (`lanes/ack_pacing.rs`)
-//! act through it, by filling this node's lane. An admitted request is never dropped while the process
-//! lives, whatever happens to the instances (R4).
+//! It refuses a request only if the lane's budget is used up. Otherwise backpressure acts through the
+//! admission window, which the driver obeys before it checks a signature (L4). The limits on acks
+//! (`lanes/ack_pacing/`) narrow that window. An admitted request is never dropped while the process lives,
+//! whatever happens to the instances (R4).
 
 mod admission_window;
-mod congestion;
+mod execution_lag;
 mod queue;
 mod request_index;
 mod resends;
+mod route_delay;
 mod sealing;
 #[cfg(test)]
 mod tests;
@@ -18,12 +20,13 @@ use std::time::Duration;
 
 use dimora_types::{Batch, Block, NodeId, SignedRequest};
 
-use crate::api::Admission;
+use crate::api::{Admission, WindowUsage};
 use crate::environment::Environment;
+use crate::execution::ReplyCollector;
 use crate::lanes::Lanes;
 use crate::peers::CertificationTime;
 use admission_window::AdmissionWindow;
-use congestion::CongestionMeter;
+use execution_lag::ExecutionLag;
 use queue::RequestQueue;
 use request_index::Stage;
 use resends::Resends;
@@ -32,7 +35,7 @@ use resends::Resends;
 pub struct Mempool {
     queue: RequestQueue,
     window: AdmissionWindow,
-    congestion: CongestionMeter,
+    execution_lag: ExecutionLag,
     resends: Resends,
     /// The uptime at which this node last sealed a batch.
     sealed_at: Duration,
@@ -42,15 +45,26 @@ impl Mempool {
     pub fn new(env: &Environment) -> Self {
         Self {
             queue: RequestQueue::default(),
-            window: AdmissionWindow::default(),
-            congestion: CongestionMeter::default(),
+            window: AdmissionWindow::new(
+                env.config
+                    .get_initial_window_bytes(env.committee.node_count()),
+            ),
+            execution_lag: ExecutionLag::default(),
             resends: Resends::new(env.committee.node_count()),
             sealed_at: Duration::ZERO,
         }
     }
 
-    pub fn congestion(&self) -> &CongestionMeter {
-        &self.congestion
+    pub fn window(&self) -> &AdmissionWindow {
+        &self.window
+    }
+
+    pub fn get_window_usage(&self) -> WindowUsage {
+        WindowUsage {
+            limit_bytes: self.window.limit_bytes(),
+            used_bytes: self.window.uncertified_bytes() + self.queue.get_window_bytes(),
+            is_lagging: self.execution_lag.is_lagging(),
+        }
     }
 
     pub fn count_unexecuted_blocks(&self) -> usize {
@@ -71,20 +85,24 @@ impl Mempool {
             self.resends.await_request(&request, location);
             return Admission::AlreadyCertified;
         }
+        // An abandoned batch of the own lane is queued again in any case.
+        if location.is_some_and(|it| it.owner == env.node) {
+            return Admission::Accepted;
+        }
         // L5: only this node's own lane counts, so the other lanes cannot make it refuse a bank.
         let lane = lanes.own(env);
         let byte_count = request.encoded_len();
         let unsealed_bytes = self.queue.queued_bytes() + self.resends.held_bytes();
         let sealed_bytes = lane.store().pending_bytes() + lane.count_unexecuted_bytes();
-        if sealed_bytes + unsealed_bytes + byte_count > env.config.lane_budget_bytes
-            || !self
-                .window
-                .try_admit_request(request.submitter(), byte_count, unsealed_bytes)
-        {
+        if sealed_bytes + unsealed_bytes + byte_count > env.config.lane_budget_bytes {
             return Admission::Overloaded;
         }
         if let Some(location) = location {
-            let own_delay = self.congestion.get_queueing_delay(env.uptime());
+            // In an overload the lanes' queues differ, so the own one says little about another's.
+            let own_delay = match self.window.is_congested(env.uptime()) {
+                true => Duration::MAX,
+                false => self.window.get_queueing_delay(env.uptime()),
+            };
             self.resends
                 .hold_request(request, location, own_delay, env.uptime());
         } else {
@@ -100,16 +118,13 @@ impl Mempool {
     }
 
     pub fn set_certification_time(&mut self, time: CertificationTime) {
-        self.congestion.set_expected_time(time.recent);
-        self.window.set_expected_time(time.long_term);
+        self.window.set_expected_time(time);
     }
 
     /// Call it whenever a lane's certified height may have risen.
     pub fn record_certified(&mut self, env: &Environment, lanes: &Lanes) {
         let own_height = lanes.own(env).certified().height;
-        self.window.count_certified_bytes(lanes);
         self.window.record_certified(own_height, env.uptime());
-        self.congestion.record_certified(own_height, env.uptime());
     }
 
     pub fn record_block(&mut self, block: &Block) {
@@ -121,8 +136,18 @@ impl Mempool {
         self.resends.record_execution();
     }
 
+    /// Call it at each tick.
+    pub fn record_replies(&mut self, env: &Environment, replies: &ReplyCollector) {
+        self.resends
+            .forget_answered_blocks(replies.certified_height());
+        let quorum_height = replies.find_quorum_height(env.committee.quorum());
+        (self.execution_lag).record_sample(replies.executed_height(), quorum_height, env.uptime());
+    }
+
     /// Queues the held resends whose batches in other lanes were not certified in time.
     pub fn release_held_resends(&mut self, env: &Environment, lanes: &Lanes) {
+        let is_stalled = !env.has_quorum || self.window.is_stalled(env.uptime());
+        self.resends.record_stall(is_stalled, env.uptime());
         for request in self.resends.take_overdue_requests(lanes, env.uptime()) {
             self.queue_request(env, request);
         }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use dimora_types::{MAX_BATCH_REQUEST_COUNT, NodeId, SignedRequest, Submitter};
 
+use crate::api::compute_window_bytes;
+
 /// A batch takes no further request beyond this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
 
@@ -16,6 +18,7 @@ const MAX_EVIDENCE_BYTES: usize = 16 << 20;
 pub struct RequestQueue {
     requests: VecDeque<Arc<SignedRequest>>,
     queued_bytes: usize,
+    operation_count: usize,
 }
 
 impl RequestQueue {
@@ -25,6 +28,10 @@ impl RequestQueue {
 
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
+    }
+
+    pub fn get_window_bytes(&self) -> usize {
+        compute_window_bytes(self.queued_bytes, self.operation_count)
     }
 
     /// Drops a request of `owner` itself if the queue is full. Other requests have passed admission.
@@ -38,21 +45,34 @@ impl RequestQueue {
             || self.queued_bytes < budget_bytes + MAX_EVIDENCE_BYTES
         {
             self.queued_bytes += request.encoded_len();
+            self.operation_count += request.operation_count();
             self.requests.push_back(request);
         }
     }
 
-    /// Takes the oldest requests that fit in a batch and in `free_bytes`, but at least one.
-    pub fn take_batch_requests(&mut self, free_bytes: usize) -> Vec<Arc<SignedRequest>> {
+    /// Takes the oldest requests that fit in a batch, in `free_bytes` and in `max_window_bytes` of the
+    /// admission window, but at least one.
+    pub fn take_batch_requests(
+        &mut self,
+        free_bytes: usize,
+        max_window_bytes: usize,
+    ) -> Vec<Arc<SignedRequest>> {
         let mut count = 0;
         let mut bytes = 0;
+        let mut operation_count = 0;
         for request in self.requests.iter().take(MAX_BATCH_REQUEST_COUNT) {
-            if count > 0 && bytes + request.encoded_len() > TARGET_BATCH_BYTES.min(free_bytes) {
+            let next_bytes = bytes + request.encoded_len();
+            let next_operation_count = operation_count + request.operation_count();
+            let is_full = next_bytes > TARGET_BATCH_BYTES.min(free_bytes)
+                || compute_window_bytes(next_bytes, next_operation_count) > max_window_bytes;
+            if count > 0 && is_full {
                 break;
             }
             count += 1;
-            bytes += request.encoded_len();
+            bytes = next_bytes;
+            operation_count = next_operation_count;
         }
+        self.operation_count -= operation_count;
         self.queued_bytes -= bytes;
         self.requests.drain(..count).collect()
     }

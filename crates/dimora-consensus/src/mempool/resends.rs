@@ -19,11 +19,14 @@ const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
 /// How often the awaited resends that have been executed are forgotten.
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Replies can be lost, so only this many executed blocks wait for their certificates.
+const MAX_UNANSWERED_BLOCK_COUNT: usize = 64;
+
 /// A batch that holds a resent request.
 #[derive(Clone, Copy, Debug)]
 pub struct Location {
     pub stage: Stage,
-    owner: NodeId,
+    pub owner: NodeId,
     tip: Tip,
 }
 
@@ -35,9 +38,14 @@ pub struct Resends {
     released_heights: Vec<Height>,
     /// The proposals of the delivered blocks that await execution.
     unexecuted_proposals: VecDeque<Arc<SignedProposal>>,
+    /// Those of the executed blocks that await their certificates.
+    executed_proposals: VecDeque<Arc<SignedProposal>>,
     /// The held requests with their deadlines, oldest first.
     held: VecDeque<(Arc<SignedRequest>, Duration)>,
     held_bytes: usize,
+    /// No hold ends before this uptime.
+    held_until: Duration,
+    is_suspended: bool,
     /// The resends, held or certified, that this node has not queued, and the batch that each relies on.
     awaited: foldhash::HashMap<Digest, Location>,
     purged_at: Duration,
@@ -49,8 +57,11 @@ impl Resends {
             indexes: (0..lane_count).map(|_| RequestIndex::default()).collect(),
             released_heights: vec![0; lane_count],
             unexecuted_proposals: VecDeque::new(),
+            executed_proposals: VecDeque::new(),
             held: VecDeque::new(),
             held_bytes: 0,
+            held_until: Duration::ZERO,
+            is_suspended: false,
             awaited: foldhash::HashMap::default(),
             purged_at: Duration::ZERO,
         }
@@ -71,13 +82,22 @@ impl Resends {
         }
     }
 
-    /// A resend that arrives from now on needs an outcome of its own.
     pub fn record_execution(&mut self) {
-        let Some(proposal) = self.unexecuted_proposals.pop_front() else {
-            return;
-        };
-        for (index, tip) in self.indexes.iter_mut().zip(&proposal.cut.0) {
-            index.record_execution(tip.height);
+        (self.executed_proposals).extend(self.unexecuted_proposals.pop_front());
+        self.forget_answered_blocks(0);
+    }
+
+    /// The driver has sent the receipts up to `certified_height`, so a resend of one of those requests
+    /// that it passes on needs an outcome of its own.
+    pub fn forget_answered_blocks(&mut self, certified_height: Height) {
+        while let Some(proposal) = self.executed_proposals.front()
+            && (proposal.height() <= certified_height
+                || self.executed_proposals.len() > MAX_UNANSWERED_BLOCK_COUNT)
+        {
+            for (index, tip) in self.indexes.iter_mut().zip(&proposal.cut.0) {
+                index.record_execution(tip.height);
+            }
+            self.executed_proposals.pop_front();
         }
     }
 
@@ -125,6 +145,16 @@ impl Resends {
             .push_back((request, uptime + own_delay.min(MAX_HOLD_DURATION)));
     }
 
+    /// Suspends the ends of the holds while a copy in the own lane would get no certificate either. They
+    /// end between two stalls, so that recurring ones cannot hold a request for ever.
+    pub fn record_stall(&mut self, is_stalled: bool, uptime: Duration) {
+        self.is_suspended =
+            is_stalled && (self.is_suspended || uptime > self.held_until + MAX_HOLD_DURATION);
+        if self.is_suspended {
+            self.held_until = uptime + MAX_HOLD_DURATION;
+        }
+    }
+
     /// Returns the held requests whose batches were not certified in time.
     pub fn take_overdue_requests(
         &mut self,
@@ -132,7 +162,9 @@ impl Resends {
         uptime: Duration,
     ) -> Vec<Arc<SignedRequest>> {
         let mut overdue = Vec::new();
-        while let Some((request, _)) = self.held.pop_front_if(|(_, deadline)| *deadline <= uptime) {
+        while uptime >= self.held_until
+            && let Some((request, _)) = self.held.pop_front_if(|(_, deadline)| *deadline <= uptime)
+        {
             self.held_bytes -= request.encoded_len();
             let Some(location) = self.awaited.remove(&request.digest()) else {
                 continue;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{Batch, PeerMessage};
 
 use super::Mempool;
-use crate::api::Recipient;
+use crate::api::{Recipient, compute_window_bytes};
 use crate::environment::Environment;
 use crate::lanes::{Lanes, compute_batch_size};
 use crate::local_state::LocalState;
@@ -41,11 +41,12 @@ impl Mempool {
         let mut notices = Notices::none();
         while let Some(parent) = lanes.own(env).get_batch_parent(&env.config) {
             let free_bytes = lanes.own(env).count_free_bytes(&env.config);
-            let requests = self.queue.take_batch_requests(free_bytes);
+            let max_bytes = self.window.get_max_batch_bytes(env.config.lane_window / 2);
+            let requests = self.queue.take_batch_requests(free_bytes, max_bytes);
             let batch = env.sign(Batch::new(env.node, parent, env.now.wall, requests));
-            self.window
-                .record_batch(batch.height(), compute_batch_size(&batch), env.uptime());
-            self.congestion.record_batch(batch.height(), env.uptime());
+            let byte_count =
+                compute_window_bytes(compute_batch_size(&batch), batch.operation_count());
+            (self.window).record_batch(batch.height(), byte_count, env.uptime());
             notices.append(lanes.append_own_batch(env, batch.clone(), outbox));
             outbox.send_after_commit(Recipient::All, PeerMessage::Batch(batch));
             if self.queue.is_empty() {

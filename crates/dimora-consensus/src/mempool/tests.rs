@@ -117,7 +117,7 @@ fn abandoned_batch_of_another_lane_is_queued_only_for_the_awaited_resends() {
 }
 
 #[test]
-fn resend_is_found_until_its_block_is_executed() {
+fn resend_is_found_until_its_block_has_a_certificate() {
     let mut fixture = Fixture::new();
     let request = fixture.sign_request(1);
     let cut = fixture.store_foreign_batch(vec![request.clone()]);
@@ -139,6 +139,14 @@ fn resend_is_found_until_its_block_is_executed() {
         Admission::AlreadyCertified
     );
     fixture.mempool.record_execution();
+    assert_eq!(
+        fixture.admit_request(request.clone(), true),
+        Admission::AlreadyCertified
+    );
+    fixture
+        .mempool
+        .resends
+        .forget_answered_blocks(block.height());
     assert_eq!(fixture.admit_request(request, true), Admission::Accepted);
     assert_eq!(fixture.seal_batch(), 1);
 }

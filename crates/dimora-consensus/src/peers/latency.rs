@@ -12,7 +12,7 @@ use crate::tally::{find_nth_highest, find_nth_lowest};
 const MAX_CERTIFICATION_TIME: Duration = Duration::from_secs(5);
 
 /// How long a batch of this node takes to be certified if it meets no queue.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CertificationTime {
     /// By the least round trips of the last seconds.
     pub recent: Duration,

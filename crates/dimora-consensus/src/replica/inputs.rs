@@ -56,7 +56,13 @@ impl Replica {
             self.timers.expire(Timer::Tick);
         }
         self.recovery.handle_durable();
+        let previous_height = self.committer.durable_height();
         self.committer.handle_durable(&self.env, &mut self.outbox);
+        let block_count = self
+            .committer
+            .durable_height()
+            .saturating_sub(previous_height);
+        (self.lanes).record_durable_blocks(block_count as usize, self.env.uptime());
     }
 
     fn handle_verified(&mut self, batch: &SignedBatch, is_valid: bool) {
@@ -69,7 +75,7 @@ impl Replica {
 
     fn handle_executed(&mut self, header: BlockHeader) {
         self.mempool.record_execution();
-        self.lanes.record_execution();
+        self.lanes.record_execution(self.env.uptime());
         let is_syncing = self.synchronizer.block_sync().is_active();
         let Self { env, outbox, .. } = self;
         (self.execution).handle_executed(env, header, is_syncing, &self.peers, outbox);

@@ -25,7 +25,7 @@ use std::time::Duration;
 use dimora_types::{Committee, Height, NodeId, ReplicaStatus, SecretKey, SignedRequest};
 
 use crate::agreement::Agreement;
-use crate::api::{Admission, Core, CutPolicy, Effect, Input, Now};
+use crate::api::{Admission, Core, CutPolicy, Effect, Input, Now, WindowUsage};
 use crate::config::Config;
 use crate::diagnosis::Diagnosis;
 use crate::environment::Environment;
@@ -160,6 +160,10 @@ impl Core for Replica {
         }
         self.mempool
             .admit_request(&self.env, request, is_resend, &self.lanes)
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.mempool.get_window_usage()
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {

@@ -84,9 +84,9 @@ impl Replica {
             voting_node_count: self.peers.count_voting_nodes(&self.env, now.uptime) as u32,
             quorum: self.env.committee.quorum() as u32,
             recovering_lanes: self.lanes.list_recovering(&self.env),
-            certification_baseline_ms: convert_to_ms(self.mempool.congestion().get_baseline()),
+            certification_baseline_ms: convert_to_ms(self.mempool.window().get_baseline()),
             certification_delay_ms: convert_to_ms(
-                self.mempool.congestion().get_queueing_delay(now.uptime),
+                self.mempool.window().get_queueing_delay(now.uptime),
             ),
             instances: instances.collect(),
             nodes,

@@ -66,12 +66,11 @@ impl Replica {
         let Self { env, lanes, .. } = self;
         lanes.assign_verification(env, self.agreement.master().primary(), &self.peers);
         let backlog = Backlog {
-            executed_height: self.execution.replies().executed_height(),
-            durable_height: self.committer.durable_height(),
-            certificate_delay: self.mempool.congestion().get_queueing_delay(env.uptime()),
+            certificate_delay: self.mempool.window().get_queueing_delay(env.uptime()),
             write_delay: self.committer.get_wait(env.uptime()),
         };
         lanes.pace_acks(env, backlog);
+        self.mempool.record_replies(env, self.execution.replies());
         self.mempool.release_held_resends(env, lanes);
     }
 

@@ -20,6 +20,13 @@ impl Router {
         NodeFailures(failures.collect())
     }
 
+    /// Returns true if f+2 nodes have recently refused the bank as overloaded, which is as many as
+    /// [`Self::select_node`] tries.
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        let nodes = self.nodes.iter().filter(|it| it.is_overloaded(now));
+        nodes.count() > self.weak_quorum
+    }
+
     /// Returns true if f+1 nodes have been found down, not ready or without a quorum since
     /// `last_receipt_at`, unless f+1 nodes hold requests. One of those is correct, and would have
     /// refused them. The first receipts after an outage can take seconds.

@@ -5,6 +5,7 @@ mod busy_machine;
 mod collusion;
 mod model;
 mod outages;
+mod overload;
 mod retries;
 mod uploads;
 
@@ -34,6 +35,14 @@ fn create_model(config: DispatchConfig) -> Model {
 
 fn create_default_model() -> Model {
     create_model(DispatchConfig::default())
+}
+
+/// Its requests wait in an overload until their timeout.
+fn create_waiting_model() -> Model {
+    create_model(DispatchConfig {
+        overload_timeout: None,
+        ..DispatchConfig::default()
+    })
 }
 
 fn create_persistent_model() -> Model {
@@ -227,7 +236,7 @@ fn client_skips_dead_nodes_and_returns_when_they_recover() {
 
 #[test]
 fn overload_of_every_node_makes_the_client_back_off() {
-    let mut model = create_default_model();
+    let mut model = create_waiting_model();
     model.modes.fill(Mode::Refusing(Refusal::Overloaded));
     // Until a node has refused, it gets the backlog, so each request fails over up to f+1 times.
     model.run(2000, 2000);
@@ -245,7 +254,7 @@ fn overload_of_every_node_makes_the_client_back_off() {
 
 #[test]
 fn request_that_waited_in_the_client_is_not_resent() {
-    let mut model = create_default_model();
+    let mut model = create_waiting_model();
     model.run(3000, 9);
     model.modes.fill(Mode::Refusing(Refusal::Overloaded));
     model.run(2000, 3);
@@ -386,7 +395,7 @@ fn backlog_beyond_the_timeout_wastes_no_capacity_of_a_slow_cluster() {
 
 /// Returns the requests that a client with a backlog sends within 2 s of `reopen_node`, while all nodes refuse.
 fn count_submits_to_overloaded_nodes(reopen_node: fn(&mut Dispatcher, Duration)) -> usize {
-    let mut model = create_default_model();
+    let mut model = create_waiting_model();
     model.modes.fill(Mode::Refusing(Refusal::Overloaded));
     model.run(4000, 4000);
     model.submit_count = 0;

@@ -6,12 +6,16 @@ use std::time::Duration;
 use dimora_types::{Digest, Refusal, SignedRequest};
 
 use super::model::{Mode, Model};
-use super::{NO_QUORUM, create_default_model};
+use super::{NO_QUORUM, create_default_model, create_waiting_model};
 
 /// Returns requests that have been sent, and have just timed out.
-fn time_out_requests(model: &mut Model, request_count: usize) -> Vec<Arc<SignedRequest>> {
+fn time_out_requests(
+    model: &mut Model,
+    request_count: usize,
+    refusal: Refusal,
+) -> Vec<Arc<SignedRequest>> {
     let requests: Vec<_> = (0..request_count).map(|_| model.create_request()).collect();
-    model.modes.fill(Mode::Refusing(Refusal::Overloaded));
+    model.modes.fill(Mode::Refusing(refusal));
     requests.iter().for_each(|it| model.submit(it.clone()));
     model.run(10_100, 0);
     assert_eq!(model.results.len(), request_count);
@@ -22,8 +26,8 @@ fn time_out_requests(model: &mut Model, request_count: usize) -> Vec<Arc<SignedR
 
 #[test]
 fn retries_are_sent_before_new_requests_and_in_their_first_order() {
-    let mut model = create_default_model();
-    let requests = time_out_requests(&mut model, 3);
+    let mut model = create_waiting_model();
+    let requests = time_out_requests(&mut model, 3, Refusal::Overloaded);
     model.run(1000, 500);
     (requests.iter().rev()).for_each(|it| model.submit(it.clone()));
     model.modes[0] = Mode::Limited(1);
@@ -36,9 +40,15 @@ fn retries_are_sent_before_new_requests_and_in_their_first_order() {
 
 #[test]
 fn retry_is_marked_as_a_resend_until_the_timeout_has_passed_again() {
-    for (delay_ms, expected_count) in [(2000, 1), (11_000, 0)] {
-        let mut model = create_default_model();
-        let request = time_out_requests(&mut model, 1).remove(0);
+    // A request that only ever met `Overloaded` is in no lane.
+    let cases = [
+        (NO_QUORUM, 2000, 1),
+        (NO_QUORUM, 11_000, 0),
+        (Refusal::Overloaded, 2000, 0),
+    ];
+    for (refusal, delay_ms, expected_count) in cases {
+        let mut model = create_waiting_model();
+        let request = time_out_requests(&mut model, 1, refusal).remove(0);
         model.modes.fill(Mode::Correct);
         model.run(delay_ms, 0);
         let start_count = model.dispatcher.get_statistics().resend_count;

@@ -130,7 +130,7 @@ impl Submission {
             cause = cancellation => Some(cause.to_owned()),
         };
         let mut submission = Self {
-            keyring: banks.keyring().clone(),
+            keyring: banks.keyring().with_overload_retries(),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
             builder,
             pending_requests: VecDeque::new(),

@@ -26,7 +26,7 @@ pub struct ReceiptDispatcher {
 impl ReceiptDispatcher {
     /// Starts the tasks of `shards`.
     pub fn spawn(shards: &Arc<Shards>, limits: &Limits) -> Self {
-        shards.runtimes[0].spawn(shards.clone().run_share_controller());
+        shards.runtimes[0].spawn(shards.clone().run_admission_queue());
         let spawn_shard = |(index, runtime): (usize, &Handle)| {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_BLOCK_COUNT);
             runtime.spawn(shards.clone().run_shard(index, receiver));

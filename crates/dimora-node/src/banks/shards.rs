@@ -9,9 +9,10 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Instant;
 
+use dimora_consensus::{WindowUsage, compute_window_bytes};
 use dimora_service::{
-    ConnectionId, Effect, Environment, FinishedBlock, KeyChecks, Origin, ServiceLimits,
-    ServiceShard, ShardId, ShareController,
+    AdmissionQueue, ConnectionId, Effect, Environment, FinishedBlock, KeyChecks, Origin,
+    ServiceLimits, ServiceShard, ShardId, Submission, Verdict,
 };
 use dimora_types::{Directory, NodeMessage, Refusal, SignedRequest, Submitter};
 use parking_lot::{Mutex, RwLock};
@@ -30,6 +31,7 @@ use crate::pipeline::VerificationQueue;
 pub struct Shards {
     context: Arc<Context>,
     verification_queue: Arc<VerificationQueue>,
+    admission_queue: Mutex<AdmissionQueue>,
     pub(super) limits: ServiceLimits,
     shard_count: NonZeroUsize,
     shards: Vec<Mutex<ServiceShard>>,
@@ -72,6 +74,7 @@ impl Shards {
         Ok(Arc::new(Self {
             context: context.clone(),
             verification_queue,
+            admission_queue: AdmissionQueue::new(&limits, Instant::now()).into(),
             limits,
             shard_count,
             shards,
@@ -117,8 +120,25 @@ impl Shards {
         result
     }
 
-    /// Reports that the signature check or the core has refused an admitted request.
+    pub fn is_pending(&self, request: &SignedRequest) -> bool {
+        let shard = &self.shards[self.find_shard(request.submitter())];
+        shard.lock().is_pending(request)
+    }
+
+    /// Takes the core's window after a round in which it was given requests of `submitted_bytes`.
+    pub fn update_window(&self, window: WindowUsage, submitted_bytes: usize) {
+        self.drive_queue(|queue| {
+            queue.handle_verified(submitted_bytes);
+            queue.handle_window(window);
+        });
+    }
+
+    /// Reports that the queue, the signature check or the core has refused an admitted request.
     pub fn refuse_request(&self, request: &SignedRequest, refusal: &Refusal) {
+        if *refusal == Refusal::InvalidSignature {
+            let byte_count = compute_window_bytes(request.encoded_len(), request.operation_count());
+            self.drive_queue(|queue| queue.handle_verified(byte_count));
+        }
         self.drive_shard(self.find_shard(request.submitter()), |shard, now| {
             shard.handle_refusal(request, refusal, now);
         });
@@ -156,13 +176,34 @@ impl Shards {
         }
     }
 
-    pub(super) async fn run_share_controller(self: Arc<Self>) {
-        let mut controller = ShareController::new(&self.limits, Instant::now());
-        loop {
-            sleep_until(controller.poll_deadline().into()).await;
-            let member_bytes = (self.shards.iter()).map(|it| it.lock().find_max_member_bytes());
-            let max_member_bytes = member_bytes.max().unwrap_or(0);
-            controller.handle_tick(&self.context.get_status(), max_member_bytes, Instant::now());
+    /// Passes the core's statuses to the admission queue.
+    pub(super) async fn run_admission_queue(self: Arc<Self>) {
+        let mut statuses = self.context.status.subscribe();
+        while statuses.changed().await.is_ok() {
+            let status = self.context.get_status();
+            self.drive_queue(|queue| queue.handle_status(&status, Instant::now()));
+        }
+    }
+
+    fn queue_submission(&self, submission: Submission) {
+        let released = self.admission_queue.lock().handle_submission(submission);
+        if let Some(submission) = released {
+            self.verification_queue.push_submission(submission);
+        }
+    }
+
+    fn drive_queue(&self, handle_input: impl FnOnce(&mut AdmissionQueue)) {
+        let mut queue = self.admission_queue.lock();
+        handle_input(&mut queue);
+        let verdicts: Vec<_> = std::iter::from_fn(|| queue.poll_verdict()).collect();
+        drop(queue);
+        for verdict in verdicts {
+            match verdict {
+                Verdict::Verify(submission) => self.verification_queue.push_submission(submission),
+                Verdict::Refuse(submission, refusal) => {
+                    self.refuse_request(&submission.request, &refusal)
+                }
+            }
         }
     }
 
@@ -186,7 +227,7 @@ impl Shards {
     fn apply_effect(&self, effect: Effect) {
         let metrics = &self.context.metrics;
         match effect {
-            Effect::Verify(submission) => self.verification_queue.push_submission(submission),
+            Effect::Admit(submission) => self.queue_submission(submission),
             Effect::SendReceipts(connection, receipts) => {
                 self.send_messages(connection, receipts.build_messages());
             }

@@ -51,11 +51,17 @@ impl Driver {
                 () = &mut timer => {}
             }
             let round_start = Instant::now();
+            let mut submitted_bytes = 0;
             for event in events.drain(..) {
+                if let CoreEvent::Submissions(submissions) = &event {
+                    let sizes = submissions.iter().map(|it| it.get_window_bytes());
+                    submitted_bytes += sizes.sum::<usize>();
+                }
                 self.handle_event(event);
             }
             let now = self.clock.read();
             let has_status_changed = self.route_effects(now)?;
+            (self.shards).update_window(self.core.get_window_usage(), submitted_bytes);
             if has_status_changed || now.uptime >= status_deadline {
                 (self.context.founding).set_waiting(self.core.is_awaiting_founding());
                 self.context
@@ -88,6 +94,9 @@ impl Driver {
             CoreEvent::Submissions(submissions) => {
                 let quorum = self.context.cluster.committee().quorum();
                 for submission in submissions {
+                    if submission.is_resend && !self.shards.is_pending(&submission.request) {
+                        continue;
+                    }
                     if let Err(refusal) = submission.submit_to_core(&mut *self.core, quorum, now) {
                         self.shards.refuse_request(&submission.request, &refusal);
                     }

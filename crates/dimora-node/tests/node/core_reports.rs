@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Input, Now};
+use dimora_consensus::{Admission, Core, Effect, Input, Now, WindowUsage};
 use dimora_node::Hooks;
 use dimora_types::{ReplicaStatus, SignedRequest};
 
@@ -66,6 +66,10 @@ impl Core for ObservedCore {
 
     fn get_deadline(&self) -> Duration {
         self.0.get_deadline()
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.0.get_window_usage()
     }
 
     fn is_awaiting_founding(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Input, Now, Replica};
+use dimora_consensus::{Admission, Core, Effect, Input, Now, Replica, WindowUsage};
 use dimora_types::{Answer, NodeQuery, ReplicaStatus, SignedRequest};
 use serde_json::Value;
 
@@ -53,6 +53,10 @@ impl Core for StallingCore {
 
     fn get_deadline(&self) -> Duration {
         self.core.get_deadline()
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.core.get_window_usage()
     }
 
     fn is_awaiting_founding(&self) -> bool {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Input, Now, Replica};
+use dimora_consensus::{Admission, Core, Effect, Input, Now, Replica, WindowUsage};
 use dimora_types::{ReplicaStatus, SignedRequest};
 
 use crate::fixture::{Cluster, get_bank_key};
@@ -41,6 +41,10 @@ impl Core for DelayedCertificates {
 
     fn get_deadline(&self) -> Duration {
         self.0.get_deadline()
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.0.get_window_usage()
     }
 
     fn is_awaiting_founding(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, HaltReason, Input, Now, Replica};
+use dimora_consensus::{Admission, Core, Effect, HaltReason, Input, Now, Replica, WindowUsage};
 use dimora_ledger::testing::derive_test_key;
 use dimora_node::NodeError;
 use dimora_storage::Store;
@@ -87,6 +87,10 @@ impl Core for StaleStatusCore {
 
     fn get_deadline(&self) -> Duration {
         self.core.get_deadline()
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.core.get_window_usage()
     }
 
     fn is_awaiting_founding(&self) -> bool {

@@ -64,7 +64,7 @@ fn expiry_refuses_only_old_requests_and_releases_their_share() {
     assert_eq!(fixture.limits.pending_bytes.usage(), new.encoded_len());
     fixture.settle_block(&[&new]);
     assert_eq!(fixture.take_events(), [expect_receipt(&new, 1)]);
-    assert_eq!(fixture.shard.find_max_member_bytes(), 0);
+    assert_eq!(fixture.limits.pending_bytes.usage(), 0);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::{
     BankLimits, BlockMatcher, CertifiedBlock, ConnectionId, Effect, Environment, KeyChecks, Limit,
-    Origin, QueueDelays, ServiceLimits, ServiceShard, ShardId, ShareController,
+    Origin, QueueDelays, ServiceLimits, ServiceShard, ShardId,
 };
 
 pub const BANK_COUNT: u32 = 200;
@@ -52,7 +52,6 @@ pub struct Fixture {
     pub limits: ServiceLimits,
     pub shard: ServiceShard,
     pub matcher: BlockMatcher,
-    pub controller: ShareController,
     pub now: Instant,
     next_id: u128,
     store: Store,
@@ -93,7 +92,6 @@ impl Fixture {
             status: create_voting_status(),
             shard: ServiceShard::new(ShardId::SINGLE, &limits, now),
             matcher: BlockMatcher::new(&limits),
-            controller: ShareController::new(&limits, now),
             limits,
             now,
             next_id: 1,
@@ -159,17 +157,12 @@ impl Fixture {
             .count()
     }
 
-    /// Advances the clock, and calls the shard and the controller at each of their deadlines.
+    /// Advances the clock, and calls the shard at each of its deadlines.
     pub fn advance_time(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {
-            self.now = end
-                .min(self.shard.poll_deadline())
-                .min(self.controller.poll_deadline());
+            self.now = end.min(self.shard.poll_deadline());
             self.shard.handle_tick(self.now);
-            let max_member_bytes = self.shard.find_max_member_bytes();
-            self.controller
-                .handle_tick(&self.status, max_member_bytes, self.now);
         }
     }
 
@@ -270,8 +263,8 @@ fn create_certificate(block: &ExecutedBlock) -> Arc<BlockCertificate> {
 
 fn convert_effect(effect: Effect) -> Vec<Event> {
     match effect {
-        Effect::Verify(it) if it.is_suspect => vec![Event::VerifyAlone(it.request.digest())],
-        Effect::Verify(it) => vec![Event::Verify(it.request.digest())],
+        Effect::Admit(it) if it.is_suspect => vec![Event::VerifyAlone(it.request.digest())],
+        Effect::Admit(it) => vec![Event::Verify(it.request.digest())],
         Effect::SendReceipts(connection, receipts) => {
             let convert_message = |message| {
                 let NodeMessage::Receipts {

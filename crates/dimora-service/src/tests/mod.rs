@@ -1,8 +1,8 @@
 //! Tests of the state machines through their inputs and effects, with a simulated clock.
 
 mod admission;
+mod admission_queue;
 mod answers;
 mod fixture;
-mod overload;
 mod resends;
 mod shares;

@@ -5,7 +5,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Envelope, Event, Input, Now, Recipient};
+use dimora_consensus::{
+    Admission, Core, Effect, Envelope, Event, Input, Now, Recipient, WindowUsage,
+};
 use dimora_types::{PeerMessage, ReplicaStatus, SignedRequest};
 
 use super::behavior::{Behavior, Context, Identity, Verdict};
@@ -195,6 +197,10 @@ impl<C: Core> Core for Adversary<C> {
         } else {
             deadline
         }
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.core.get_window_usage()
     }
 
     fn is_awaiting_founding(&self) -> bool {

@@ -24,6 +24,7 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 const SPREAD_DELAY: Duration = Duration::from_millis(300);
 /// The interval once every node has been tried.
 const BACKOFF_INTERVAL: Duration = Duration::from_secs(2);
+const WINDOW_DURATION: Duration = Duration::from_secs(10);
 
 impl Simulation {
     pub fn start_load(&mut self, load: Load) -> LoadId {
@@ -217,8 +218,13 @@ impl Simulation {
         is_resend: bool,
     ) {
         let now = self.hosts[host].read_clocks(self.now);
+        let is_full = self.is_window_full(host, now.uptime);
         let process = self.get_process(host);
-        match process.core.submit_request(request.clone(), is_resend, now) {
+        let admission = match is_full {
+            true => Admission::Overloaded,
+            false => process.core.submit_request(request.clone(), is_resend, now),
+        };
+        match admission {
             Admission::Accepted | Admission::AlreadyCertified => {
                 process.waiting_requests.insert(request.digest());
             }
@@ -227,6 +233,22 @@ impl Simulation {
                 self.send_refusal(host, &request);
             }
         }
+    }
+
+    /// Without the service no queue absorbs a burst, so the admission window applies only once a long delay
+    /// has reduced it below its initial size, and until it has refused nothing for `WINDOW_DURATION`.
+    fn is_window_full(&mut self, host: usize, uptime: Duration) -> bool {
+        let node_count = self.committee.node_count();
+        let initial_bytes = self.config.consensus.get_initial_window_bytes(node_count);
+        let process = self.get_process(host);
+        let window = process.core.get_window_usage();
+        let is_enforced =
+            window.limit_bytes < initial_bytes || uptime < process.window_enforced_until;
+        let is_full = is_enforced && window.used_bytes >= window.limit_bytes;
+        if is_full {
+            process.window_enforced_until = uptime + WINDOW_DURATION;
+        }
+        is_full
     }
 
     pub(super) fn send_receipts(&mut self, host: usize, certificate: &Arc<BlockCertificate>) {

@@ -138,6 +138,7 @@ impl Simulation {
                     .started_at
                     .saturating_add(process.core.get_deadline());
                 self.schedule_poll(host, deadline.max(self.now + MIN_POLL_INTERVAL));
+                self.report_window(host);
                 return Ok(());
             };
             self.record.fingerprint.add_effect(&effect);

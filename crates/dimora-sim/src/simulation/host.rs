@@ -117,6 +117,8 @@ pub struct Process {
     /// Executed blocks that hold a request of `waiting_requests` and lack a certificate.
     pub uncertified_blocks: BTreeMap<Height, (Arc<Block>, ExecutedBlock)>,
     pub waiting_requests: HashSet<Digest>,
+    /// The uptime until which the imitated banks are refused at the admission window.
+    pub window_enforced_until: Duration,
     /// Present with real banks.
     pub service: Option<NodeService>,
 }

@@ -290,6 +290,7 @@ impl Simulation {
             unexecuted_blocks: Default::default(),
             uncertified_blocks: BTreeMap::new(),
             waiting_requests: HashSet::new(),
+            window_enforced_until: Duration::ZERO,
             service: None,
         });
         self.start_service(index);

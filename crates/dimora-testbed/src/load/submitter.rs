@@ -126,8 +126,12 @@ impl<OnReceipt: FnOnce(&SignedRequest, &Receipt) + Send + 'static> Submission<On
             recorder.close_request(self.key, RequestEnd::Refused);
         } else if error.is_retryable() {
             // The outcome is unknown, so the request stays open until it has a receipt.
+            let delay = match error {
+                ClientError::Overloaded { retry_after } => retry_after,
+                _ => RETRY_DELAY,
+            };
             tokio::spawn(async move {
-                tokio::time::sleep(RETRY_DELAY).await;
+                tokio::time::sleep(delay).await;
                 self.start_attempt();
             });
         } else {

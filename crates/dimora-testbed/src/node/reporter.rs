@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Event, Input, Now};
+use dimora_consensus::{Admission, Core, Effect, Event, Input, Now, WindowUsage};
 use dimora_types::{ReplicaStatus, SignedRequest};
 
 use super::NodeReport;
@@ -43,6 +43,10 @@ impl<C: Core> Core for Reporter<C> {
 
     fn get_deadline(&self) -> Duration {
         self.core.get_deadline()
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.core.get_window_usage()
     }
 
     fn is_awaiting_founding(&self) -> bool {

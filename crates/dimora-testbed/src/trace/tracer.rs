@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use dimora_consensus::{Admission, Core, Effect, Envelope, Input, Now};
+use dimora_consensus::{Admission, Core, Effect, Envelope, Input, Now, WindowUsage};
 use dimora_types::{
     Committee, GroupCommit, NodeId, PeerMessage, ReplicaStatus, SignedBatch, SignedRequest,
 };
@@ -153,6 +153,10 @@ impl Core for Tracer {
 
     fn get_deadline(&self) -> Duration {
         self.core.get_deadline()
+    }
+
+    fn get_window_usage(&self) -> WindowUsage {
+        self.core.get_window_usage()
     }
 
     fn is_awaiting_founding(&self) -> bool {

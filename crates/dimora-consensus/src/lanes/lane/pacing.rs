@@ -3,18 +3,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use dimora_types::{Height, SignedBatch};
+use dimora_types::SignedBatch;
 
 use super::Lane;
 use super::store::compute_batch_size;
-use crate::lanes::lane_rate::RateAccount;
+use crate::lanes::ack_pacing::RateAccount;
 
-/// A certified batch counts as held by the master between one and two of these later.
-const HOLD_INTERVAL: Duration = Duration::from_millis(500);
-
-/// For the rate limit, a batch has at least one operation per this many bytes.
+/// A batch counts as having at least one operation per this many bytes.
 const MAX_OPERATION_BYTES: usize = 256;
 
 /// What batches cost in memory and in execution.
@@ -37,7 +33,8 @@ impl<'a> FromIterator<&'a Arc<SignedBatch>> for Load {
     fn from_iter<T: IntoIterator<Item = &'a Arc<SignedBatch>>>(batches: T) -> Self {
         let loads = batches.into_iter().map(|batch| Self {
             bytes: compute_batch_size(batch),
-            operation_count: batch.operation_count(),
+            operation_count: (batch.payload_bytes() / MAX_OPERATION_BYTES)
+                .max(batch.operation_count()),
         });
         loads.fold(Self::default(), Self::add_load)
     }
@@ -51,9 +48,6 @@ pub struct Pacing {
     outstanding: Load,
     pub limit: Load,
     pub rate_account: RateAccount,
-    /// The certified heights at the last two samples, oldest first.
-    sampled_heights: [Height; 2],
-    sampled_at: Duration,
 }
 
 impl Pacing {
@@ -65,9 +59,7 @@ impl Pacing {
         if has_room {
             let load: Load = [batch].into_iter().collect();
             self.outstanding = self.outstanding.add_load(load);
-            let operation_count =
-                (batch.payload_bytes() / MAX_OPERATION_BYTES).max(load.operation_count);
-            self.rate_account.charge_operations(operation_count);
+            self.rate_account.charge_operations(load.operation_count);
         }
         has_room
     }
@@ -78,20 +70,6 @@ impl Pacing {
 }
 
 impl Lane {
-    /// Counts the operations that have waited for the master's commit for `HOLD_INTERVAL`. If they used
-    /// up the share, later requests would get no certificate, and would wait for the next primary too.
-    pub fn measure_held_operations(&mut self, uptime: Duration) -> usize {
-        let certified_height = self.certified().height;
-        let pacing = &mut self.pacing;
-        if uptime >= pacing.sampled_at + HOLD_INTERVAL {
-            pacing.sampled_heights = [pacing.sampled_heights[1], certified_height];
-            pacing.sampled_at = uptime;
-        }
-        let batches = self.store.list_pending(pacing.sampled_heights[0]);
-        let held = batches.filter(|batch| batch.height() > self.committed_height);
-        held.collect::<Load>().operation_count
-    }
-
     /// Measures the unexecuted batches that this node has acked or that others have certified.
     pub fn measure_outstanding_load(&mut self) -> Load {
         let height = self.own_ack.stored.height.max(self.certified().height);

@@ -1,179 +1,148 @@
-//! The window of one lane against a model: a FIFO link, and then a route. A step is 10 ms.
-
-use dimora_types::BankId;
+//! The window of one lane against a model: a FIFO link, and then a route. A step is 5 ms.
 
 use super::*;
 
-const STEP: Duration = Duration::from_millis(10);
-const REQUEST_BYTES: usize = 200;
-/// Bank 1 offers this many requests per step, and bank 2 one in every tenth step.
-const BUSY_REQUEST_COUNT: usize = 50;
+const STEP: Duration = Duration::from_millis(5);
+const INITIAL_BYTES: usize = 64 << 10;
+const ROUTE_DELAY: Duration = Duration::from_millis(80);
 
-#[derive(Default)]
 struct Model {
     window: AdmissionWindow,
     now: Duration,
     height: Height,
+    offered_bytes_per_s: f64,
+    link_bytes_per_s: f64,
     link_idle_at: Duration,
-    link_time_per_request: Duration,
     route_delay: Duration,
-    /// What other lanes have certified in each step.
-    other_lane_bytes: usize,
-    /// The time, height and size of each coming certificate.
-    certificates: VecDeque<(Duration, Height, usize)>,
+    /// The time and height of each coming certificate.
+    certificates: VecDeque<(Duration, Height)>,
 }
 
 #[derive(Debug, Default)]
 struct Measurement {
-    admitted_count: usize,
-    /// Of the busy bank and of the quiet one.
-    refusal_counts: [usize; 2],
+    bytes_per_s: f64,
     max_delay: Duration,
 }
 
 impl Model {
-    fn run(&mut self, duration_s: usize) -> Measurement {
+    /// Starts with a light load on a link without a limit.
+    fn new() -> Self {
+        let mut model = Self {
+            window: AdmissionWindow::new(INITIAL_BYTES),
+            now: Duration::ZERO,
+            height: 0,
+            offered_bytes_per_s: 100e3,
+            link_bytes_per_s: f64::INFINITY,
+            link_idle_at: Duration::ZERO,
+            route_delay: ROUTE_DELAY,
+            certificates: VecDeque::new(),
+        };
+        model.window.set_expected_time(CertificationTime {
+            recent: ROUTE_DELAY,
+            long_term: ROUTE_DELAY,
+        });
+        model.run(1.0);
+        model
+    }
+
+    /// What the window has no room for is dropped.
+    fn run(&mut self, duration_s: f64) -> Measurement {
         let mut measurement = Measurement::default();
-        for step in 0..duration_s * 100 {
+        let end = self.now + Duration::from_secs_f64(duration_s);
+        while self.now < end {
             self.now += STEP;
-            let mut count = 0;
-            let banks = std::iter::repeat_n(0, BUSY_REQUEST_COUNT);
-            for index in banks.chain((step % 10 == 0).then_some(1)) {
-                let bank = BankId(index as u32 + 1);
-                let bytes = count * REQUEST_BYTES;
-                if (self.window).try_admit_request(Submitter::Bank(bank), REQUEST_BYTES, bytes) {
-                    count += 1
-                } else {
-                    measurement.refusal_counts[index] += 1
-                }
+            let room = (self.window.limit_bytes()).saturating_sub(self.window.uncertified_bytes());
+            let byte_count = room.min((self.offered_bytes_per_s * STEP.as_secs_f64()) as usize);
+            if byte_count > 0 {
+                measurement.bytes_per_s += byte_count as f64 / duration_s;
+                measurement.max_delay = measurement.max_delay.max(self.seal_batch(byte_count));
             }
-            measurement.admitted_count += count;
-            if count > 0 {
-                measurement.max_delay = measurement.max_delay.max(self.seal_batch(count));
+            let mut certified_height = 0;
+            while let Some((_, height)) = self.certificates.pop_front_if(|it| it.0 <= self.now) {
+                certified_height = height;
             }
-            self.certify_batches();
+            self.window.record_certified(certified_height, self.now);
         }
         measurement
     }
 
     /// Returns the time until the batch's certificate.
-    fn seal_batch(&mut self, request_count: usize) -> Duration {
-        let byte_count = request_count * REQUEST_BYTES;
+    fn seal_batch(&mut self, byte_count: usize) -> Duration {
         self.height += 1;
         self.window.record_batch(self.height, byte_count, self.now);
-        self.link_idle_at =
-            self.link_idle_at.max(self.now) + self.link_time_per_request * request_count as u32;
+        let link_time = Duration::from_secs_f64(byte_count as f64 / self.link_bytes_per_s);
+        self.link_idle_at = self.link_idle_at.max(self.now) + link_time;
         let certified_at = self.link_idle_at + self.route_delay;
-        (self.certificates).push_back((certified_at, self.height, byte_count));
+        self.certificates.push_back((certified_at, self.height));
         certified_at - self.now
     }
 
-    fn certify_batches(&mut self) {
-        let due_count = self.certificates.iter().take_while(|it| it.0 <= self.now);
-        let due: Vec<_> = self.certificates.drain(..due_count.count()).collect();
-        if let Some(limit) = &mut self.window.limit {
-            let own_bytes: usize = due.iter().map(|it| it.2).sum();
-            limit.round.certified_bytes += own_bytes + self.other_lane_bytes;
-        }
-        if let Some((_, height, _)) = due.last() {
-            self.window.record_certified(*height, self.now);
-        }
-    }
-}
-
-fn create_model() -> Model {
-    let mut model = Model {
-        route_delay: Duration::from_millis(80),
-        ..Model::default()
-    };
-    model.window.expected_time = model.route_delay;
-    model.run(1);
-    model
-}
-
-#[test]
-fn full_link_stays_busy_with_a_short_queue_and_refuses_the_busiest_bank() {
-    for requests_per_s in [500, 2000, 4500] {
-        let mut model = create_model();
-        model.link_time_per_request = Duration::from_secs(1) / requests_per_s;
-        model.run(30);
-        let measurement = model.run(60);
-        let case = format!("{requests_per_s} requests/s: {measurement:?}");
-        let capacity = 60 * requests_per_s as usize;
-        assert!(measurement.admitted_count >= capacity * 9 / 10, "{case}");
-        assert!(measurement.max_delay < Duration::from_secs(2), "{case}");
-        assert!(measurement.refusal_counts[1] < 600 / 20, "{case}");
-
-        model.link_time_per_request = Duration::ZERO;
-        model.run(3);
-        assert_eq!(model.run(15).refusal_counts, [0, 0], "{case}");
-        assert!(model.window.limit.is_none(), "{case}");
+    fn assert_load_passes(&mut self, duration_s: f64, case: &str) {
+        let measurement = self.run(duration_s);
+        let ratio = measurement.bytes_per_s / self.offered_bytes_per_s;
+        assert!(ratio > 0.99, "{case}: {measurement:?}");
     }
 }
 
 #[test]
-fn longer_route_or_pause_refuses_nothing() {
-    for delay_ms in (500..4000).step_by(250) {
-        for duration_s in [1, 20] {
-            let mut model = create_model();
-            model.route_delay = Duration::from_millis(delay_ms);
-            let during = model.run(duration_s).refusal_counts;
-            model.route_delay = Duration::from_millis(80);
-            let after = model.run(10).refusal_counts;
-            assert_eq!([during, after], [[0, 0]; 2], "delay_ms {delay_ms}");
-        }
+fn window_opens_for_200_times_the_load_within_a_second() {
+    let mut model = Model::new();
+    model.offered_bytes_per_s = 20e6;
+    model.run(0.7);
+    model.assert_load_passes(1.0, "20 MB/s");
+}
+
+#[test]
+fn full_link_stays_busy_with_a_short_queue() {
+    for (link_bytes_per_s, max_delay_ms) in [(20e6, 250), (1e6, 250), (200e3, 600), (40e3, 1500)] {
+        let mut model = Model::new();
+        model.link_bytes_per_s = link_bytes_per_s;
+        model.offered_bytes_per_s = 3.0 * link_bytes_per_s;
+        model.run(5.0);
+        let measurement = model.run(60.0);
+        let case = format!("{link_bytes_per_s} bytes/s: {measurement:?}");
+        assert!(measurement.bytes_per_s >= 0.98 * link_bytes_per_s, "{case}");
+        assert!(measurement.max_delay.as_millis() < max_delay_ms, "{case}");
+
+        model.link_bytes_per_s = f64::INFINITY;
+        model.run(2.0);
+        model.assert_load_passes(2.0, &case);
     }
 }
 
 #[test]
-fn route_whose_directions_grow_in_turn_loses_less_than_one_round_of_load() {
-    for delay_ms in (300..2000).step_by(100) {
-        let mut model = create_model();
-        model.route_delay += Duration::from_millis(delay_ms);
-        model.run(2);
-        model.route_delay += Duration::from_millis(delay_ms + 200);
-        let refusal_count = model.run(30).refusal_counts[0];
-        let round_count = model.route_delay.div_duration_f64(STEP) as usize * BUSY_REQUEST_COUNT;
-        assert!(
-            refusal_count < round_count,
-            "delay_ms {delay_ms}: {refusal_count} of {round_count}"
-        );
-    }
+fn capacity_that_falls_during_an_overload_leaves_no_longer_queue() {
+    let mut model = Model::new();
+    model.offered_bytes_per_s = 30e6;
+    model.link_bytes_per_s = 10e6;
+    model.run(3.0);
+    model.link_bytes_per_s = 2e6;
+    model.run(3.0);
+    let measurement = model.run(5.0);
+    assert!(measurement.max_delay.as_millis() < 250, "{measurement:?}");
 }
 
 #[test]
-fn refusals_end_after_a_route_has_grown_in_two_steps() {
-    for (other_lane_bytes, duration_s) in [(0, 20), (100_000, 60)] {
-        let mut model = create_model();
-        model.other_lane_bytes = other_lane_bytes;
-        model.route_delay = Duration::from_millis(800);
-        model.run(2);
-        model.route_delay = Duration::from_millis(1600);
-        model.run(duration_s);
-        let refusal_counts = model.run(30).refusal_counts;
-        assert!(
-            refusal_counts.iter().all(|count| *count == 0),
-            "{refusal_counts:?}"
-        );
+fn longer_route_limits_the_load_for_a_few_round_trips_only() {
+    for delay_ms in [200, 300, 500, 750, 1500, 4000] {
+        let mut model = Model::new();
+        model.offered_bytes_per_s = 2e6;
+        model.run(2.0);
+        model.route_delay = Duration::from_millis(delay_ms);
+        model.run(delay_ms as f64 / 1000.0 * 12.0);
+        model.assert_load_passes(20.0, &format!("delay_ms {delay_ms}"));
     }
 }
 
-/// A route that grows gradually looks like a queue. Hostile lanes can hide that the limit costs throughput.
+/// A route that grows gradually looks like a queue.
 #[test]
 fn limit_that_does_not_shorten_the_delay_ends() {
-    for (other_lane_bytes, duration_s) in [(0, 60), (100_000, 120)] {
-        let mut model = create_model();
-        model.other_lane_bytes = other_lane_bytes;
-        for _ in 0..16 {
-            model.route_delay = model.route_delay.mul_f64(1.28);
-            model.run(1);
-        }
-        assert!(model.run(duration_s).refusal_counts[0] > 0);
-        let refusal_counts = model.run(30).refusal_counts;
-        assert_eq!(
-            refusal_counts,
-            [0, 0],
-            "other_lane_bytes {other_lane_bytes}"
-        );
+    let mut model = Model::new();
+    for _ in 0..32 {
+        model.route_delay = model.route_delay.mul_f64(1.1);
+        model.run(0.5);
     }
+    assert!(model.run(5.0).bytes_per_s < model.offered_bytes_per_s / 2.0);
+    model.run(40.0);
+    model.assert_load_passes(20.0, "after the growth");
 }

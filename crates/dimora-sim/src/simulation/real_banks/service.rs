@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use dimora_consensus::Core;
 use dimora_ledger::Ledger;
 use dimora_service::{
-    BlockMatcher, ConnectionId, Effect, Environment, KeyChecks, Limit, Origin, QueueDelays,
-    ServiceLimits, ServiceShard, ShardId, ShareController, Submission, check_availability,
+    AdmissionQueue, BlockMatcher, ConnectionId, Effect, Environment, KeyChecks, Limit, Origin,
+    QueueDelays, ServiceLimits, ServiceShard, ShardId, Submission, Verdict, check_availability,
 };
 use dimora_storage::ExecutedBlock;
 use dimora_types::{
@@ -26,7 +26,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 pub struct NodeService {
     shard: ServiceShard,
     matcher: BlockMatcher,
-    controller: ShareController,
+    queue: AdmissionQueue,
     status: ReplicaStatus,
     pub(super) queue_delays: QueueDelays,
     pub(super) verifier: Verifier,
@@ -81,7 +81,7 @@ impl Simulation {
         let service = NodeService {
             shard: ServiceShard::new(ShardId::SINGLE, &limits, epoch + self.now),
             matcher: BlockMatcher::new(&limits),
-            controller: ShareController::new(&limits, epoch + self.now),
+            queue: AdmissionQueue::new(&limits, epoch + self.now),
             status: self.read_core_status(host),
             queue_delays,
             verifier: Verifier::new(self.committee.node_count()),
@@ -121,8 +121,7 @@ impl Simulation {
                 self.drive_service(host, |service, now| {
                     service.shard.handle_status(&status, now);
                     service.shard.handle_tick(now);
-                    let max_member_bytes = service.shard.find_max_member_bytes();
-                    (service.controller).handle_tick(&status, max_member_bytes, now);
+                    service.queue.handle_status(&status, now);
                     service.status = status;
                 });
                 self.schedule_service_task(host, STATUS_INTERVAL, ServiceTask::Tick);
@@ -201,14 +200,28 @@ impl Simulation {
     pub(super) fn submit_checked_request(&mut self, host: usize, submission: &Submission) {
         let clocks = self.hosts[host].read_clocks(self.now);
         let quorum = self.committee.quorum();
+        let shard = &self.get_service(host).shard;
+        let is_answered = submission.is_resend && !shard.is_pending(&submission.request);
         let result = match self.history.verify_signature(&submission.request) {
+            true if is_answered => Ok(()),
             true => submission.submit_to_core(&mut self.get_process(host).core, quorum, clocks),
             false => Err(Refusal::InvalidSignature),
         };
-        if let Err(refusal) = result {
-            self.drive_service(host, |service, now| {
+        let window = self.get_process(host).core.get_window_usage();
+        self.drive_service(host, |service, now| {
+            (service.queue).handle_verified(submission.get_window_bytes());
+            service.queue.handle_window(window);
+            if let Err(refusal) = result {
                 (service.shard).handle_refusal(&submission.request, &refusal, now);
-            });
+            }
+        });
+    }
+
+    /// Call it after each poll of the core.
+    pub(in crate::simulation) fn report_window(&mut self, host: usize) {
+        if let Some(process) = &self.hosts[host].process {
+            let window = process.core.get_window_usage();
+            self.drive_service(host, |service, _| service.queue.handle_window(window));
         }
     }
 
@@ -239,14 +252,26 @@ impl Simulation {
         while let Some(block) = service.matcher.poll_block() {
             service.shard.handle_block(&block, now);
         }
+        while let Some(verdict) = self.get_service(host).queue.poll_verdict() {
+            match verdict {
+                Verdict::Verify(it) => {
+                    self.queue_verification(host, VerificationJob::Submission(it))
+                }
+                Verdict::Refuse(it, refusal) => {
+                    (self.get_service(host).shard).handle_refusal(&it.request, &refusal, now);
+                }
+            }
+        }
         self.poll_service(host);
     }
 
     fn poll_service(&mut self, host: usize) {
         while let Some(effect) = self.get_service(host).shard.poll_effect() {
             match effect {
-                Effect::Verify(submission) => {
-                    self.queue_verification(host, VerificationJob::Submission(submission));
+                Effect::Admit(submission) => {
+                    if let Some(it) = self.get_service(host).queue.handle_submission(submission) {
+                        self.queue_verification(host, VerificationJob::Submission(it));
+                    }
                 }
                 Effect::SendReceipts(id, receipts) => {
                     for message in receipts.build_messages() {

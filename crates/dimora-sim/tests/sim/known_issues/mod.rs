@@ -3,7 +3,6 @@
 
 mod cold_executors;
 mod framing;
-mod full_lanes;
 mod interrupted_recovery;
 mod long_waits;
 mod missed_replacement;

@@ -2,7 +2,7 @@
 
 use crate::load::real_clients::fixture::*;
 use crate::load::real_clients::outages::{measure_return_of_banks, run_flapping_partition};
-use crate::load::real_clients::overload::{check_small_banks, check_throughput, run_overload};
+use crate::load::real_clients::overload::{check_small_banks, run_overload};
 use crate::support::*;
 
 /// A small bank's request is admitted, and waits for execution behind the others' backlog.
@@ -21,15 +21,6 @@ fn overload_of_batched_transfers_spares_small_banks() {
     check_small_banks(&simulation, from_s(1));
 }
 
-/// The master's primary verifies every lane until their rates are measured, and overloaded nodes do not
-/// substitute for it.
-#[test]
-#[should_panic(expected = "requests/s settle")]
-fn three_times_the_capacity_of_the_verifiers_keeps_the_throughput() {
-    let (simulation, period) = run_overload(Bottleneck::Signatures, 3 * CAPACITY_PER_S, 1).unwrap();
-    check_throughput(&simulation, period);
-}
-
 /// The client treats the refusal as transient, and reports it only at its timeout.
 #[test]
 #[should_panic(expected = "a bank hears of the overload after")]
@@ -43,18 +34,6 @@ fn banks_hear_of_an_overload_within_1_s() {
     assert!(
         delay < from_s(1),
         "a bank hears of the overload after {delay:?}"
-    );
-}
-
-/// The clients keep what was refused for 10 s, which prolongs the overload.
-#[test]
-#[should_panic(expected = "a request after the overload waits")]
-fn waits_are_normal_2_s_after_an_overload() {
-    let (simulation, period) = run_overload(Bottleneck::Execution, CAPACITY_PER_S * 2, 1).unwrap();
-    let wait = simulation.get_longest_wait_since(period.end + from_s(2));
-    assert!(
-        wait < from_s(1),
-        "a request after the overload waits {wait:?}"
     );
 }
 

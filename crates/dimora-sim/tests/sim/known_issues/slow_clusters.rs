@@ -69,6 +69,13 @@ fn receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds() {
 #[test]
 #[should_panic(expected = "correct primaries are replaced beside a hostile node")]
 fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary() {
+    // It depends on the phase of the syncs at the restart.
+    for slow_duration_ms in [8400, 8200, 8500, 8600] {
+        check_restarts_beside_a_hostile_node(from_ms(slow_duration_ms));
+    }
+}
+
+fn check_restarts_beside_a_hostile_node(slow_duration: std::time::Duration) {
     let mut simulation = start_steady_load(4).unwrap();
     let (nodes, hostile_node, delay) = (list_nodes(&simulation), NodeId(3), from_s(3));
     for behavior in [BehaviorSpec::FavorBackups, BehaviorSpec::Accuse] {
@@ -82,7 +89,7 @@ fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_on
         let faults: Vec<_> = (nodes.iter())
             .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
             .collect();
-        simulation.run_for(from_ms(8400)).unwrap();
+        simulation.run_for(slow_duration).unwrap();
         let running_nodes = [simulation.get_master_primary(), hostile_node];
         for &node in nodes.iter().filter(|node| !running_nodes.contains(node)) {
             simulation.restart_node(node, CrashKind::Kill, from_ms(400));

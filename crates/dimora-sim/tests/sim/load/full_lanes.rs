@@ -57,7 +57,7 @@ fn start_coalition(simulation: &mut Simulation, tactic: Tactic) {
 }
 
 /// The disks write 5 MB/s, of which the banks need about half. The executor has no queue.
-pub fn start_filling_disks() -> Result<Simulation, Violation> {
+fn start_filling_disks() -> Result<Simulation, Violation> {
     let mut config = build_config();
     config.disk_time_per_byte = from_s(1) * SCALE / 5_000_000;
     let mut simulation = Simulation::new(config);
@@ -122,5 +122,15 @@ fn withheld_acks_do_not_throttle_a_correct_lane_that_has_most_of_the_capacity() 
     let last_lane = completions.last().unwrap().lane;
     let lane_request_count = completions.iter().filter(|it| it.lane == last_lane).count();
     assert!(lane_request_count > completions.len() * 9 / 10);
+    Ok(())
+}
+
+/// Banks with at most 4 pending requests resend all of them.
+#[test]
+fn hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound() -> TestResult {
+    let mut simulation = start_filling_disks()?;
+    simulation.run_for(from_s(20))?;
+    let wait = simulation.get_longest_wait();
+    assert!(wait <= from_ms(4200), "{wait:?}");
     Ok(())
 }

@@ -297,7 +297,8 @@ fn unusable_batches_are_not_fetched_repeatedly() -> TestResult {
     let load = simulation.start_load(build_bulk_load(owner));
     simulation.run_for(from_ms(100))?;
     simulation.stop_load(load);
-    simulation.run_for(from_s(3))?;
+    // The relays pace their acks, so the first fetch covers only some batches and a second one the rest.
+    simulation.run_for(from_s(10))?;
     let counts = CountBatches::default();
     add_behavior(&simulation, excluded_node, counts.clone());
     simulation.run_for(from_s(5))?;

@@ -89,7 +89,8 @@ fn one_entry_node_cannot_relay_the_busy_bank() -> TestResult {
     let start = simulation.now();
     simulation.run_for(from_s(10))?;
     let wait = simulation.get_longest_wait_since(start);
-    assert!(wait > from_s(1), "{wait:?}");
+    assert!(wait > from_ms(500), "{wait:?}");
+    assert!(simulation.record().refusal_count > 0);
     Ok(())
 }
 

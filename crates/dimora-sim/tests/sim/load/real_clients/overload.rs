@@ -67,7 +67,7 @@ fn three_times_the_capacity_of_the_executors_keeps_the_throughput() -> TestResul
     Ok(())
 }
 
-/// The control of the overload of the verifiers, among the known issues.
+/// The control of the overload of the verifiers.
 #[test]
 fn verifiers_carry_their_capacity() -> TestResult {
     let (simulation, period) = run_overload(Bottleneck::Signatures, CAPACITY_PER_S, 1)?;
@@ -89,4 +89,20 @@ fn backlog_of_a_spike_drains_at_the_capacity() -> TestResult {
     check_throughput(&simulation, start..simulation.now());
     assert_eq!(list_rules(&simulation), []);
     Ok(())
+}
+
+#[test]
+fn three_times_the_capacity_of_the_verifiers_keeps_the_throughput() {
+    let (simulation, period) = run_overload(Bottleneck::Signatures, 3 * CAPACITY_PER_S, 1).unwrap();
+    check_throughput(&simulation, period);
+}
+
+#[test]
+fn waits_are_normal_2_s_after_an_overload() {
+    let (simulation, period) = run_overload(Bottleneck::Execution, CAPACITY_PER_S * 2, 1).unwrap();
+    let wait = simulation.get_longest_wait_since(period.end + from_s(2));
+    assert!(
+        wait < from_s(1),
+        "a request after the overload waits {wait:?}"
+    );
 }

@@ -19,12 +19,21 @@ impl Fixture {
         }
     }
 
+    /// Refills the accounts for one tick, as if the executor had no limit.
+    fn update_accounts(&mut self, delay: Duration, uptime: Duration) {
+        (self.rate).update_limit(&mut self.accounts.each_mut(), 0, delay, uptime);
+        let refill = self.rate.get_current_limit() * TICK_MS as f64 / 1000.0;
+        for account in &mut self.accounts {
+            account.credit = (account.credit + refill).min(self.rate.get_max_credit());
+        }
+    }
+
     /// Each lane offers one batch of `batch_sizes` per tick. Returns the acked operations/s.
     fn run_lanes(&mut self, span_s: Range<u64>, batch_sizes: [u64; 4], delay_ms: u64) -> [u64; 4] {
         let mut acked_counts = [0; 4];
         for now_ms in (span_s.start * 1000..span_s.end * 1000).step_by(TICK_MS as usize) {
             let [delay, uptime] = [delay_ms, now_ms].map(Duration::from_millis);
-            (self.rate).update_accounts(&mut self.accounts.each_mut(), 0, delay, uptime);
+            self.update_accounts(delay, uptime);
             for (index, account) in self.accounts.iter_mut().enumerate() {
                 if account.has_credit() {
                     account.charge_operations(batch_sizes[index] as usize);
@@ -60,7 +69,7 @@ fn neither_a_short_queue_nor_one_at_low_load_lowers_the_limit() {
         let delay = Duration::from_millis(if tick == 300 { 3000 } else { 0 });
         let uptime = Duration::from_millis(tick * TICK_MS);
         fixture.accounts[3].charge_operations(2000);
-        (fixture.rate).update_accounts(&mut fixture.accounts.each_mut(), 0, delay, uptime);
+        fixture.update_accounts(delay, uptime);
         assert_eq!(fixture.rate.limit, MAX_LIMIT);
     }
 }
@@ -83,7 +92,7 @@ fn recurring_queue_beside_little_other_load_lowers_the_limit_to_its_minimum() {
         let now_ms = tick * TICK_MS;
         let delay_ms = [300, 250, 0][(now_ms.saturating_sub(1) / 500 % 3) as usize];
         let [delay, uptime] = [delay_ms, now_ms].map(Duration::from_millis);
-        (fixture.rate).update_accounts(&mut fixture.accounts.each_mut(), 0, delay, uptime);
+        fixture.update_accounts(delay, uptime);
         if fixture.accounts[3].has_credit() {
             fixture.accounts[3].charge_operations(2000);
         }

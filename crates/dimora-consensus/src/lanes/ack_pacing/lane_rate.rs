@@ -1,8 +1,7 @@
-//! L5: the rate at which this node acks each lane, in operations per second.
+//! The greatest rate at which this node acks any one lane, in operations per second.
 //!
-//! The share of execution bounds a lane's queue, but not its throughput: one batch per round trip can
-//! still take most of a disk, a link or a processor. All lanes have the same rate limit, so a lower
-//! one binds only the busiest (max-min fairness). It falls while this node's work waits in any queue.
+//! A lane that the executor can take may still use most of a disk, a link or a processor. All lanes have
+//! the same limit, so a lower one binds only the busiest. It falls while this node's work waits in any queue.
 
 use std::time::Duration;
 
@@ -10,6 +9,9 @@ use std::time::Duration;
 /// begin to refuse banks, and what those then give up would go to the lanes that ignore the delay.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const PERIOD: Duration = Duration::from_millis(500);
+
+/// A bucket holds the limit for this time, or a period of the exempt rate.
+const BURST_DURATION: Duration = Duration::from_millis(100);
 
 /// The least limit is one operation per second per this many bytes of a lane's budget. By default
 /// that is 16,384, a third more than the busiest lane's peak.
@@ -26,6 +28,13 @@ const MIN_DECREASE_FACTOR: f64 = 0.5;
 /// The limit is at least this multiple of the rate that is exempt from it.
 const EXEMPT_RATE_FACTOR: f64 = 1.25;
 
+/// Without a queue, the limit may grow to this multiple of that rate, so that it leaves room for bursts.
+const UNCONGESTED_EXEMPT_RATE_FACTOR: f64 = 2.0;
+
+/// Lanes without credit raise the limit by a quarter per period, and by a tenth while writes are late.
+/// The peers' limits can explain late certificates, but not late writes.
+const LATE_DISK_DEMAND_FACTOR: f64 = 0.88;
+
 /// The weight of one period in a lane's mean rate. It is low, because a queue makes correct lanes
 /// alternate between bursts and silence.
 const PERIOD_WEIGHT: f64 = 0.125;
@@ -34,7 +43,7 @@ const PERIOD_WEIGHT: f64 = 0.125;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RateAccount {
     /// Negative after a batch that was larger than the credit.
-    credit: f64,
+    pub(super) credit: f64,
     period_operation_count: usize,
     mean_rate: f64,
 }
@@ -71,10 +80,14 @@ impl RateAccount {
 pub struct LaneRate {
     limit: f64,
     min_limit: f64,
-    updated_at: Duration,
+    /// What the limit must be at least, given the other lanes' rates.
+    exempt_limit: f64,
+    last_delay: Duration,
     period_started_at: Duration,
     delay_sum: Duration,
     sample_count: u32,
+    /// Set if a write has been late in this period.
+    is_disk_late: bool,
     /// The mean delay of the previous period.
     previous_delay: Duration,
 }
@@ -85,23 +98,53 @@ impl LaneRate {
         Self {
             limit: min_limit * MAX_LIMIT_MULTIPLE,
             min_limit,
-            updated_at: Duration::ZERO,
+            exempt_limit: min_limit,
+            last_delay: Duration::ZERO,
             period_started_at: Duration::ZERO,
             delay_sum: Duration::ZERO,
             sample_count: 0,
+            is_disk_late: false,
             previous_delay: Duration::ZERO,
         }
     }
 
-    /// Samples `delay`, the longest of this node's queues, and refills `accounts`, which has one entry
-    /// for each of the 3f+1 lanes.
-    pub fn update_accounts(
+    /// A period is too long for the onset of a flood, so a delay lowers the limit at once while it lasts.
+    pub fn get_current_limit(&self) -> f64 {
+        let factor = TARGET_DELAY.div_duration_f64(self.last_delay.max(TARGET_DELAY));
+        (self.limit * factor).max(self.exempt_limit.min(self.limit))
+    }
+
+    pub fn min_limit(&self) -> f64 {
+        self.min_limit
+    }
+
+    /// Returns the limit of the f busiest lanes while nothing queues and the others are idle.
+    pub fn get_max_limit(&self) -> f64 {
+        self.min_limit * MAX_LIMIT_MULTIPLE
+    }
+
+    /// Lanes that lack credit raise the limit, even if it is the executor that they wait for.
+    pub fn cap_limit(&mut self, executor_rate: f64) {
+        self.limit = self.limit.min(executor_rate.max(self.get_max_limit()));
+    }
+
+    pub fn get_max_credit(&self) -> f64 {
+        (self.limit * BURST_DURATION.as_secs_f64()).max(self.exempt_limit * PERIOD.as_secs_f64())
+    }
+
+    pub fn record_late_write(&mut self) {
+        self.is_disk_late = true;
+    }
+
+    /// Samples `delay`, the longest of this node's queues. `accounts` has one entry for each lane.
+    pub fn update_limit(
         &mut self,
         accounts: &mut [&mut RateAccount],
         own_index: usize,
         delay: Duration,
         uptime: Duration,
     ) {
+        self.last_delay = delay;
         self.delay_sum += delay;
         self.sample_count += 1;
         let period = uptime - self.period_started_at;
@@ -113,20 +156,21 @@ impl LaneRate {
             self.period_started_at = uptime;
             self.delay_sum = Duration::ZERO;
             self.sample_count = 0;
+            self.is_disk_late = false;
         }
-        let refill = self.limit * (uptime - self.updated_at).as_secs_f64();
-        let max_credit = self.limit * PERIOD.as_secs_f64();
-        for account in accounts {
-            account.credit = (account.credit + refill).min(max_credit);
-        }
-        self.updated_at = uptime;
     }
 
     /// Returns the greater demand of two lanes. One is the (f+1)-th busiest, since it or a busier one has
     /// a correct owner, which refuses banks by itself. The other is the own lane, or the delay that the
     /// peers' limits cause in it would keep this node's limit low.
     fn find_exempt_rate(&self, accounts: &[&mut RateAccount], own_index: usize) -> f64 {
-        let demands = accounts.iter().map(|it| it.estimate_demand(self.limit));
+        let limit = self.limit
+            * if self.is_disk_late {
+                LATE_DISK_DEMAND_FACTOR
+            } else {
+                1.0
+            };
+        let demands = accounts.iter().map(|it| it.estimate_demand(limit));
         let mut demands: Vec<_> = demands.collect();
         let own_demand = demands[own_index];
         demands.sort_by(|left, right| right.total_cmp(left));
@@ -146,8 +190,12 @@ impl LaneRate {
             let factor = TARGET_DELAY.div_duration_f64(delay.max(previous_delay));
             self.limit *= factor.clamp(1.0, MAX_INCREASE_FACTOR);
         }
-        let limit = (self.limit).clamp(self.min_limit, self.min_limit * MAX_LIMIT_MULTIPLE);
-        self.limit = limit.max(exempt_rate * EXEMPT_RATE_FACTOR);
+        let max_limit = self
+            .get_max_limit()
+            .max(exempt_rate * UNCONGESTED_EXEMPT_RATE_FACTOR);
+        let limit = self.limit.clamp(self.min_limit, max_limit);
+        self.exempt_limit = self.min_limit.max(exempt_rate * EXEMPT_RATE_FACTOR);
+        self.limit = limit.max(self.exempt_limit);
     }
 }
 

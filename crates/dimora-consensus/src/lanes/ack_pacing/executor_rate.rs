@@ -1,0 +1,104 @@
+//! The operations per second that this node acks in all lanes together.
+//!
+//! It is the executor's measured speed, times a factor that keeps its queue at a target. So a burst is
+//! limited before it reaches the executor, and waits at admission, where banks are served fairly.
+
+use std::time::Duration;
+
+/// The work that the executor's queue holds in an overload.
+const TARGET_DELAY: Duration = Duration::from_millis(100);
+
+/// The time in which a deviation from the target is corrected. It is twice that from an ack to a block.
+const CORRECTION_TIME: Duration = Duration::from_millis(400);
+const MIN_FACTOR: f64 = 0.5;
+
+/// The factor once the queue has been below its target for `CONGESTION_DURATION`. Small blocks
+/// understate the speed, and a rising load must not wait for the measurement.
+const UNCONGESTED_FACTOR: f64 = 2.0;
+const CONGESTION_DURATION: Duration = Duration::from_secs(1);
+
+/// The time constant with which past blocks lose their weight. Idle time counts for a tenth.
+const MEMORY_DURATION: Duration = Duration::from_millis(500);
+const IDLE_TIME_DIVISOR: u32 = 10;
+
+/// The speed of an idle executor counts as much as a measurement of this length.
+const PRIOR_DURATION: Duration = Duration::from_millis(10);
+
+#[derive(Debug)]
+pub struct ExecutorRate {
+    min_rate: f64,
+    idle_speed: f64,
+    /// The blocks that the executor has been given and has not finished.
+    block_count: usize,
+    /// When the executor started on the oldest of those.
+    started_at: Duration,
+    /// Decayed sums over the executed blocks, as of `executed_at`.
+    operation_sum: f64,
+    busy_s: f64,
+    executed_at: Duration,
+    congested_until: Duration,
+}
+
+impl ExecutorRate {
+    /// Both arguments are in operations per second. `min_rate` holds however long the queue is.
+    pub fn new(min_rate: f64, idle_speed: f64) -> Self {
+        Self {
+            min_rate,
+            idle_speed,
+            block_count: 0,
+            started_at: Duration::ZERO,
+            operation_sum: 0.0,
+            busy_s: 0.0,
+            executed_at: Duration::ZERO,
+            congested_until: Duration::ZERO,
+        }
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.block_count
+    }
+
+    pub fn record_blocks(&mut self, block_count: usize, uptime: Duration) {
+        if self.block_count == 0 {
+            self.started_at = uptime;
+        }
+        self.block_count += block_count;
+    }
+
+    /// Notes that the oldest block, which has `operation_count` operations, is executed.
+    pub fn record_execution(&mut self, operation_count: usize, uptime: Duration) {
+        let busy_time = uptime - self.started_at;
+        let elapsed = busy_time + (self.started_at - self.executed_at) / IDLE_TIME_DIVISOR;
+        let decay = MEMORY_DURATION.div_duration_f64(MEMORY_DURATION + elapsed);
+        self.operation_sum = self.operation_sum * decay + operation_count as f64;
+        self.busy_s = self.busy_s * decay + busy_time.as_secs_f64();
+        self.block_count = self.block_count.saturating_sub(1);
+        self.executed_at = uptime;
+        self.started_at = uptime;
+    }
+
+    /// Returns how long the executor needs for `operation_count` operations.
+    pub fn estimate_duration(&self, operation_count: usize) -> Duration {
+        Duration::from_secs_f64(operation_count as f64 / self.estimate_speed())
+    }
+
+    /// Returns the rate for an executor whose blocks have `queued_count` operations.
+    pub fn update_rate(&mut self, queued_count: usize, uptime: Duration) -> f64 {
+        let delay = self.estimate_duration(queued_count);
+        if delay > TARGET_DELAY {
+            self.congested_until = uptime + CONGESTION_DURATION;
+        }
+        let factor = if uptime < self.congested_until {
+            let excess_s = delay.as_secs_f64() - TARGET_DELAY.as_secs_f64();
+            MIN_FACTOR.max(1.0 - excess_s / CORRECTION_TIME.as_secs_f64())
+        } else {
+            UNCONGESTED_FACTOR
+        };
+        self.min_rate.max(self.estimate_speed() * factor)
+    }
+
+    fn estimate_speed(&self) -> f64 {
+        let prior_s = PRIOR_DURATION.as_secs_f64();
+        (self.operation_sum + self.idle_speed * prior_s) / (self.busy_s + prior_s)
+    }
+}

@@ -1,0 +1,116 @@
+//! L5: limits how fast this node acks each lane, so that a busy lane cannot delay the others.
+//!
+//! Each lane has a token bucket of operations. The buckets together are refilled at the rate that this
+//! node's executor can take (`executor_rate.rs`), in equal parts to those that are not full (max-min
+//! fairness). No bucket is refilled faster than the limit of `lane_rate.rs`, which protects every other
+//! resource from the f busiest lanes.
+//!
+//! Nothing that a peer claims enters the rates. A stalled master leaves the executor idle, so it cannot
+//! throttle the load that exposes it.
+
+mod executor_rate;
+mod lane_rate;
+
+use std::time::Duration;
+
+use super::lane::{Lane, Load};
+use crate::config::Config;
+use crate::environment::Environment;
+use executor_rate::ExecutorRate;
+use lane_rate::LaneRate;
+pub use lane_rate::RateAccount;
+
+/// The part of a certificate's or a write's delay that is not a queue. By withholding their acks, f nodes
+/// can add the round trip to the farthest correct node.
+const DELAY_ALLOWANCE: Duration = Duration::from_millis(100);
+
+/// The unexecuted operations of a lane are at most one per this many bytes of its budget. That is more
+/// than the budget holds of single transfers, and bounds what hostile lanes add while the master stalls.
+const BUDGET_BYTES_PER_OPERATION: usize = 128;
+
+/// A bucket holds what the executor takes in this time.
+const BURST_DURATION: Duration = Duration::from_millis(50);
+
+/// The work that waits in this node's queues, apart from the executor's.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// How late this node's own certificates are. That covers its links, and its peers' disks and verifiers.
+    pub certificate_delay: Duration,
+    /// For how long the current group commit has been in flight.
+    pub write_delay: Duration,
+}
+
+#[derive(Debug)]
+pub struct AckPacer {
+    pub executor: ExecutorRate,
+    lane_rate: LaneRate,
+    updated_at: Duration,
+}
+
+impl AckPacer {
+    pub fn new(config: &Config) -> Self {
+        let lane_rate = LaneRate::new(config.lane_budget_bytes);
+        Self {
+            executor: ExecutorRate::new(lane_rate.min_limit() / 2.0, lane_rate.get_max_limit()),
+            lane_rate,
+            updated_at: Duration::ZERO,
+        }
+    }
+
+    pub fn update_limits(&mut self, env: &Environment, backlog: Backlog, lanes: &mut [Lane]) {
+        let budget_bytes = env.config.lane_budget_bytes;
+        let mut queued_count = 0;
+        for lane in lanes.iter_mut() {
+            lane.measure_outstanding_load();
+            lane.pacing.limit = Load {
+                bytes: budget_bytes,
+                operation_count: budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION),
+            };
+            let queued = lane
+                .pacing
+                .unexecuted
+                .iter()
+                .take(self.executor.block_count());
+            queued_count += queued.map(|load| load.operation_count).sum::<usize>();
+        }
+        let uptime = env.uptime();
+        let total_rate = self.executor.update_rate(queued_count, uptime);
+        let delay = (backlog.certificate_delay.max(backlog.write_delay))
+            .saturating_sub(DELAY_ALLOWANCE)
+            .max(self.executor.estimate_duration(queued_count));
+        if backlog.write_delay > DELAY_ALLOWANCE {
+            self.lane_rate.record_late_write();
+        }
+        let accounts = lanes.iter_mut().map(|lane| &mut lane.pacing.rate_account);
+        let mut accounts: Vec<_> = accounts.collect();
+        (self.lane_rate).update_limit(&mut accounts, env.node.index(), delay, uptime);
+        self.lane_rate.cap_limit(total_rate);
+        self.refill_accounts(&mut accounts, total_rate, uptime);
+    }
+
+    fn refill_accounts(
+        &mut self,
+        accounts: &mut [&mut RateAccount],
+        total_rate: f64,
+        uptime: Duration,
+    ) {
+        let elapsed = uptime - self.updated_at;
+        self.updated_at = uptime;
+        let burst_count = total_rate * BURST_DURATION.as_secs_f64();
+        let max_credit = burst_count.min(self.lane_rate.get_max_credit());
+        let max_refill = self.lane_rate.get_current_limit() * elapsed.as_secs_f64();
+        let mut remaining_count = total_rate * elapsed.as_secs_f64();
+        // The fullest go first, so that the others share what those do not take.
+        accounts.sort_by(|left, right| right.credit.total_cmp(&left.credit));
+        let account_count = accounts.len();
+        for (index, account) in accounts.iter_mut().enumerate() {
+            let equal_part = remaining_count / (account_count - index) as f64;
+            let credit = (account.credit + equal_part.min(max_refill)).min(max_credit);
+            remaining_count -= (credit - account.credit).max(0.0);
+            account.credit = credit;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,54 @@
+//! Tells the caller of an overload promptly, instead of keeping its backlog until the timeout.
+//!
+//! A request fails once f+2 nodes have refused the bank as overloaded, and no node has had room for it
+//! within `overload_timeout`. So f hostile nodes and one overloaded correct node cannot cause it.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::dispatcher::Dispatcher;
+use crate::error::DispatchError;
+
+/// A caller that retries wants the request to wait, and in this client the oldest go first.
+const RETRY_TIMEOUT_FACTOR: u32 = 3;
+
+const RETRY_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
+
+impl Dispatcher {
+    pub(crate) fn fail_overloaded_requests(&mut self, now: Duration) {
+        if self.parked.is_empty() || !self.router.is_overloaded(now) {
+            return;
+        }
+        let is_expired = |sequence: &u64| self.has_waited_out_overload(*sequence, now);
+        let retries = self.parked.list_retries().filter(is_expired);
+        let first_attempts = self.parked.list_first_attempts().take_while(is_expired);
+        let sequences: Vec<_> = retries.chain(first_attempts).collect();
+        let error = self.build_overload_error();
+        for sequence in sequences {
+            self.fail_attempt(sequence, error.clone(), now);
+        }
+    }
+
+    /// Keeps a request that a node has just refused from going on through all the others.
+    pub(crate) fn fail_overloaded_request(&mut self, sequence: u64, now: Duration) {
+        if self.has_waited_out_overload(sequence, now) && self.router.is_overloaded(now) {
+            self.fail_attempt(sequence, self.build_overload_error(), now);
+        }
+    }
+
+    fn has_waited_out_overload(&self, sequence: u64, now: Duration) -> bool {
+        let pending = &self.pending[&sequence];
+        let factor = pending.earlier_attempt.map_or(1, |_| RETRY_TIMEOUT_FACTOR);
+        let is_expired = |timeout| now >= pending.submitted_at + timeout * factor;
+        pending.holders.is_empty() && self.config.overload_timeout.is_some_and(is_expired)
+    }
+
+    /// The time to retry is what the nodes need for the parked requests. No node's claim enters it.
+    fn build_overload_error(&self) -> DispatchError {
+        let held_count = (self.pending.len() - self.parked.len()).max(1);
+        let drain_time = self.last_latency * self.parked.len().div_ceil(held_count) as u32;
+        DispatchError::Overloaded {
+            retry_after: drain_time.clamp(*RETRY_AFTER.start(), *RETRY_AFTER.end()),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Holds the requests that the lane's admission window has no room for, ahead of their signature check.
+//!
+//! While the window has room, a request passes at once. Otherwise the banks are served fairly by bytes, so
+//! a bank below its fair share does not stand behind another's backlog. Each bank keeps what it will be
+//! served within about 200 ms, and its newest requests beyond that are refused.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use dimora_consensus::WindowUsage;
+use dimora_types::{Refusal, ReplicaStatus};
+
+use crate::environment::check_availability;
+use crate::fair_queue::FairQueue;
+use crate::limit::Limit;
+use crate::limits::ServiceLimits;
+use crate::submission::Submission;
+
+/// The least time between two reductions of the banks' queues. A slow cluster takes its certification time.
+const MIN_PERIOD: Duration = Duration::from_millis(100);
+
+/// A stall of the cluster is no overload, so nothing is refused for this long while nothing is served.
+/// It is longer than a node takes to report a lost quorum.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(3);
+
+/// What the driver must do with a request that has left the queue.
+pub enum Verdict {
+    /// Check the signature, and then call [`Submission::submit_to_core`]. Report the end of the check to
+    /// [`AdmissionQueue::handle_verified`], and a failure of either step to the request's shard.
+    Verify(Submission),
+    /// Pass it to [`handle_refusal`](crate::ServiceShard::handle_refusal).
+    Refuse(Submission, Refusal),
+}
+
+pub struct AdmissionQueue {
+    waiting: FairQueue,
+    refused: VecDeque<(Submission, Refusal)>,
+    window: WindowUsage,
+    /// The bytes that have been released and have not reached the core.
+    verifying_bytes: usize,
+    period_started_at: Instant,
+    /// The window's limit at that time.
+    previous_limit_bytes: usize,
+    /// The end of the last period in which a request was served or none waited.
+    served_at: Instant,
+    certification_ms: Limit,
+    window_bytes: Limit,
+    queued_bytes: Limit,
+}
+
+impl AdmissionQueue {
+    pub fn new(limits: &ServiceLimits, now: Instant) -> Self {
+        Self {
+            waiting: FairQueue::default(),
+            refused: VecDeque::new(),
+            window: WindowUsage::default(),
+            verifying_bytes: 0,
+            period_started_at: now,
+            previous_limit_bytes: 0,
+            served_at: now,
+            certification_ms: limits.queue_delays.certification_ms.clone(),
+            window_bytes: limits.window_bytes.clone(),
+            queued_bytes: limits.queued_bytes.clone(),
+        }
+    }
+
+    /// Takes the request of an [`Effect::Admit`](crate::Effect::Admit). Returns it if its signature is to
+    /// be checked at once.
+    pub fn handle_submission(&mut self, submission: Submission) -> Option<Submission> {
+        if self.waiting.is_empty() && self.has_room() {
+            self.verifying_bytes += submission.get_window_bytes();
+            return Some(submission);
+        }
+        self.waiting.push_submission(submission);
+        None
+    }
+
+    /// Requests have been submitted to the core, or have an invalid signature. `byte_count` is the sum
+    /// of their [`Submission::get_window_bytes`].
+    pub fn handle_verified(&mut self, byte_count: usize) {
+        self.verifying_bytes -= byte_count;
+    }
+
+    /// Takes the core's window whenever that may have changed.
+    pub fn handle_window(&mut self, window: WindowUsage) {
+        self.window = window;
+    }
+
+    /// Takes each status of the core, which is also the timer. They must be at most 100 ms apart.
+    pub fn handle_status(&mut self, status: &ReplicaStatus, now: Instant) {
+        (self.certification_ms).set_usage(status.certification_delay_ms as usize);
+        self.window_bytes.set_usage(self.window.limit_bytes);
+        let period = MIN_PERIOD.max(Duration::from_millis(status.certification_baseline_ms));
+        if let Err(refusal) = check_availability(status) {
+            let submissions = self.waiting.take_all();
+            self.refuse_submissions(submissions, &refusal);
+        } else if now >= self.period_started_at + period * 9 / 10 {
+            self.finish_period(period, now);
+        }
+        self.queued_bytes.set_usage(self.waiting.byte_count());
+    }
+
+    pub fn poll_verdict(&mut self) -> Option<Verdict> {
+        if let Some((submission, refusal)) = self.refused.pop_front() {
+            return Some(Verdict::Refuse(submission, refusal));
+        }
+        if self.window.is_lagging {
+            let submission = self.waiting.pop_submission()?;
+            return Some(Verdict::Refuse(submission, Refusal::Overloaded));
+        }
+        if !self.has_room() {
+            return None;
+        }
+        let submission = self.waiting.pop_submission()?;
+        self.verifying_bytes += submission.get_window_bytes();
+        Some(Verdict::Verify(submission))
+    }
+
+    /// A request of any size passes while the window is not full.
+    fn has_room(&self) -> bool {
+        let used_bytes = self.window.used_bytes + self.verifying_bytes;
+        used_bytes < self.window.limit_bytes && !self.window.is_lagging
+    }
+
+    fn finish_period(&mut self, period: Duration, now: Instant) {
+        // A window that is still opening will serve the queues faster than it has.
+        let is_opening = self.window.limit_bytes > self.previous_limit_bytes * 3 / 2;
+        self.previous_limit_bytes = self.window.limit_bytes;
+        self.period_started_at = now;
+        let has_served = self.waiting.has_served();
+        if has_served || self.waiting.is_empty() {
+            self.served_at = now;
+        }
+        let mut excess = self.waiting.finish_period(has_served && !is_opening);
+        if now >= self.served_at + MAX_STALL_DURATION + 2 * period {
+            excess = self.waiting.take_all();
+        }
+        if !excess.is_empty() {
+            self.queued_bytes.record_hit();
+        }
+        self.refuse_submissions(excess, &Refusal::Overloaded);
+    }
+
+    fn refuse_submissions(&mut self, submissions: Vec<Submission>, refusal: &Refusal) {
+        let refusals = submissions.into_iter().map(|it| (it, refusal.clone()));
+        self.refused.extend(refusals);
+    }
+}

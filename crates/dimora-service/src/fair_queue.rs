@@ -1,0 +1,139 @@
+//! One queue of requests per member. The member that has been served the fewest bytes in about the last
+//! second goes first, so one below its fair share does not wait for a round of the others.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use dimora_types::Submitter;
+use foldhash::HashMap;
+
+use crate::submission::Submission;
+
+/// A member's usage loses this fraction per period.
+const DECAY_DIVISOR: usize = 10;
+
+/// Small requests go before large ones of equally busy members. Without the limit a large one would starve.
+const MAX_SIZE_PENALTY_BYTES: usize = 1024;
+
+/// A member that is not served in this many periods of an overload has all of its requests refused.
+const MAX_UNSERVED_PERIOD_COUNT: u32 = 4;
+
+#[derive(Default)]
+struct MemberQueue {
+    submissions: VecDeque<Submission>,
+    usage_bytes: usize,
+    /// The requests that have waited since the previous period.
+    old_count: usize,
+    /// In the current period.
+    served_count: usize,
+    unserved_period_count: u32,
+}
+
+#[derive(Default)]
+pub struct FairQueue {
+    /// The members that have requests or a usage.
+    members: HashMap<Submitter, MemberQueue>,
+    /// The members that have requests, by rank and then by turn.
+    schedule: BTreeMap<(usize, u64), Submitter>,
+    turn_count: u64,
+    byte_count: usize,
+    has_served: bool,
+}
+
+impl FairQueue {
+    pub fn is_empty(&self) -> bool {
+        self.schedule.is_empty()
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns true if a request has been served in the current period.
+    pub fn has_served(&self) -> bool {
+        self.has_served
+    }
+
+    pub fn push_submission(&mut self, submission: Submission) {
+        self.byte_count += submission.request.encoded_len();
+        let submitter = submission.request.submitter();
+        let member = self.members.entry(submitter).or_default();
+        member.submissions.push_back(submission);
+        if member.submissions.len() == 1 {
+            self.schedule_member(submitter);
+        }
+    }
+
+    pub fn pop_submission(&mut self) -> Option<Submission> {
+        let (_, submitter) = self.schedule.pop_first()?;
+        let submission = self.members.get_mut(&submitter)?.pop_submission()?;
+        self.schedule_member(submitter);
+        self.byte_count -= submission.request.encoded_len();
+        self.has_served = true;
+        Some(submission)
+    }
+
+    /// Starts a new period. If `is_overloaded`, a member with a request that has waited for the whole
+    /// period keeps as many as it was served in it. Returns the newer ones, each member's oldest first.
+    pub fn finish_period(&mut self, is_overloaded: bool) -> Vec<Submission> {
+        self.has_served = false;
+        self.members.retain(|_, member| {
+            member.usage_bytes -= member.usage_bytes.div_ceil(DECAY_DIVISOR);
+            if member.submissions.is_empty() {
+                member.served_count = 0;
+            }
+            member.usage_bytes > 0 || !member.submissions.is_empty()
+        });
+        let mut excess = Vec::new();
+        for submitter in std::mem::take(&mut self.schedule).into_values() {
+            if let Some(member) = self.members.get_mut(&submitter) {
+                member.finish_period(is_overloaded, &mut excess);
+            }
+            self.schedule_member(submitter);
+        }
+        self.byte_count -= (excess.iter().map(|it| it.request.encoded_len())).sum::<usize>();
+        excess
+    }
+
+    pub fn take_all(&mut self) -> Vec<Submission> {
+        let mut queue = std::mem::take(self);
+        let submitters = queue.schedule.values();
+        let members = submitters.filter_map(|submitter| queue.members.remove(submitter));
+        members.flat_map(|member| member.submissions).collect()
+    }
+
+    /// Does nothing if the member has no request.
+    fn schedule_member(&mut self, submitter: Submitter) {
+        if let Some(member) = self.members.get(&submitter)
+            && let Some(next) = member.submissions.front()
+        {
+            let rank = member.usage_bytes + next.get_window_bytes().min(MAX_SIZE_PENALTY_BYTES);
+            self.turn_count += 1;
+            self.schedule.insert((rank, self.turn_count), submitter);
+        }
+    }
+}
+
+impl MemberQueue {
+    fn pop_submission(&mut self) -> Option<Submission> {
+        let mut submission = self.submissions.pop_front()?;
+        // Its bank may have sent it to another node meanwhile.
+        submission.is_resend |= self.old_count > 0;
+        self.usage_bytes += submission.get_window_bytes();
+        self.old_count = self.old_count.saturating_sub(1);
+        self.served_count += 1;
+        self.unserved_period_count = 0;
+        Some(submission)
+    }
+
+    fn finish_period(&mut self, is_overloaded: bool, excess: &mut Vec<Submission>) {
+        if is_overloaded && self.old_count > 0 {
+            self.unserved_period_count += u32::from(self.served_count == 0);
+            let min_count = usize::from(self.unserved_period_count < MAX_UNSERVED_PERIOD_COUNT);
+            let kept_count = self.served_count.max(min_count).min(self.submissions.len());
+            excess.extend(self.submissions.drain(kept_count..));
+            self.unserved_period_count %= MAX_UNSERVED_PERIOD_COUNT;
+        }
+        self.old_count = self.submissions.len();
+        self.served_count = 0;
+    }
+}
