@@ -1,19 +1,23 @@
 //! Searches the hashed runs, which index the ids without a time, through their resident filters.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use super::entry::{IdEntry, IdHash};
 use super::merge::{is_recent, list_covers};
 use crate::error::Result;
-use crate::index::{FilterLookup, FilterMask, Run, Shard};
+use crate::index::{FilterMask, Run, Shard};
 
-/// The filters are tested for this many keys at once, so that their cache misses overlap.
-const GROUP_SIZE: usize = 32;
+/// Each filter is tested for this many keys at once, so that their cache misses overlap.
+const GROUP_SIZE: usize = 64;
 
 pub(super) struct HashedView {
     pub runs: Arc<Vec<Run>>,
-    /// For each shard, the indexes of the runs that a lookup must test.
+    recent_indexes: Vec<usize>,
+    /// For each shard, the indexes of its runs.
     shard_indexes: Vec<Vec<usize>>,
+    /// For each shard. It holds its entries of every recent run up to this `retain_until`.
+    covers: Vec<u64>,
     shard_bit_count: u8,
 }
 
@@ -29,20 +33,18 @@ impl HashedView {
         let shards = runs.iter().map(|run| run.descriptor.shard);
         let shard_bit_count = shards.map(|it| it.bit_count).max().unwrap_or(0);
         let covers = list_covers(&runs, shard_bit_count);
-        let mut shard_indexes = vec![Vec::new(); covers.len()];
+        let (mut recent_indexes, mut shard_indexes) = (Vec::new(), vec![Vec::new(); covers.len()]);
         for (index, run) in runs.iter().enumerate() {
-            if !is_recent(run) {
-                shard_indexes[usize::from(run.descriptor.shard.index)].push(index);
-                continue;
-            }
-            // A shard that a sweep has passed holds its entries of the run.
-            for (indexes, cover) in shard_indexes.iter_mut().zip(&covers) {
-                indexes.extend((run.descriptor.retain_until > *cover).then_some(index));
+            match is_recent(run) {
+                true => recent_indexes.push(index),
+                false => shard_indexes[usize::from(run.descriptor.shard.index)].push(index),
             }
         }
         Self {
             runs,
+            recent_indexes,
             shard_indexes,
+            covers,
             shard_bit_count,
         }
     }
@@ -53,35 +55,75 @@ impl HashedView {
         hashes: &[(usize, IdHash)],
         cover: Option<u64>,
     ) -> Vec<FilterMatch<'_>> {
-        let (mut matches, mut lookups) = (Vec::new(), Vec::new());
+        let (mut matches, mut masks, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
+        let is_newer = |run: &&Run| Some(run.descriptor.retain_until) > cover;
         for group in hashes.chunks(GROUP_SIZE) {
-            let mut lookup_ends = [0; GROUP_SIZE];
-            lookups.clear();
-            for ((_, hash), end) in group.iter().zip(&mut lookup_ends) {
-                let bits = hash.expand_bits();
-                let indexes = &self.shard_indexes[Shard::select_index(bits, self.shard_bit_count)];
-                let runs = indexes.iter().map(|index| &self.runs[*index]);
-                let newer_runs = runs.filter(|run| Some(run.descriptor.retain_until) > cover);
-                lookups.extend(newer_runs.map(|run| (run, run.prepare_lookup(bits))));
-                *end = lookups.len();
+            masks.clear();
+            masks.extend(
+                group
+                    .iter()
+                    .map(|(_, hash)| FilterMask::new(hash.expand_bits())),
+            );
+            for run in self.list_runs(&self.recent_indexes).filter(is_newer) {
+                self.test_recent_run(run, group, &masks, &mut matches);
             }
-            FilterLookup::load_all(lookups.iter().map(|(_, lookup)| *lookup));
-            let mut start = 0;
-            for (&(key_index, hash), end) in group.iter().zip(lookup_ends) {
-                let mask = FilterMask::new(hash.expand_bits());
-                for (run, lookup) in &lookups[start..end] {
-                    if lookup.is_match(&mask) {
-                        matches.push(FilterMatch {
+            lookups.clear();
+            for &(key_index, hash) in group {
+                let indexes = &self.shard_indexes[self.select_shard(hash)];
+                for run in self.list_runs(indexes).filter(is_newer) {
+                    let lookup = run.prepare_ribbon_lookup(hash.expand_bits());
+                    lookups.push((
+                        lookup,
+                        FilterMatch {
                             key_index,
                             hash,
                             run,
-                        });
-                    }
+                        },
+                    ));
                 }
-                start = end;
             }
+            let bytes = lookups.iter().map(|(lookup, _)| lookup.load_cache_lines());
+            black_box(bytes.fold(0, |bits, byte| bits ^ byte));
+            let passed = lookups.drain(..).filter(|(lookup, _)| lookup.is_match());
+            matches.extend(passed.map(|(_, filter_match)| filter_match));
         }
         matches
+    }
+
+    fn test_recent_run<'a>(
+        &self,
+        run: &'a Run,
+        group: &[(usize, IdHash)],
+        masks: &[FilterMask],
+        matches: &mut Vec<FilterMatch<'a>>,
+    ) {
+        let filter = run.get_bloom_filter();
+        // A test has too many instructions for the processor to start many loads, and this loop has few.
+        let bytes = group
+            .iter()
+            .map(|(_, hash)| filter.get_bucket(hash.expand_bits())[0]);
+        black_box(bytes.fold(0, |bits, byte| bits ^ byte));
+        for (&(key_index, hash), mask) in group.iter().zip(masks) {
+            if filter.may_contain(hash.expand_bits(), mask)
+                && run.descriptor.retain_until > self.covers[self.select_shard(hash)]
+            {
+                matches.push(FilterMatch {
+                    key_index,
+                    hash,
+                    run,
+                });
+            }
+        }
+    }
+
+    #[inline]
+    fn select_shard(&self, hash: IdHash) -> usize {
+        Shard::select_index(hash.to_high_bits(), self.shard_bit_count)
+    }
+
+    #[inline]
+    fn list_runs(&self, indexes: &[usize]) -> impl Iterator<Item = &Run> {
+        indexes.iter().map(|index| &self.runs[*index])
     }
 }
 

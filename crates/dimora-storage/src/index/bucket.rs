@@ -34,6 +34,12 @@ pub(super) fn compute_bucket_count(shard: Shard, entry_count: u64) -> u64 {
     entry_count.div_ceil(mean_count).max(1)
 }
 
+/// Never decreases as `hash` increases, so a sorted stream fills the buckets in order.
+#[inline]
+pub(super) fn select_bucket(hash: u64, bucket_count: u64) -> u64 {
+    ((u128::from(hash) * u128::from(bucket_count)) >> 64) as u64
+}
+
 /// The filter bits of one hash.
 #[derive(Clone, Copy)]
 pub(crate) struct FilterMask([u64; 6]);
@@ -43,6 +49,23 @@ impl FilterMask {
         Self(std::array::from_fn(|index| {
             1 << ((hash >> (6 * index)) & 63)
         }))
+    }
+}
+
+/// The verified buckets of a run that has all hashes.
+#[derive(Clone, Copy)]
+pub(crate) struct BloomFilter<'a>(pub(super) &'a [[u8; BUCKET_BYTES]]);
+
+impl<'a> BloomFilter<'a> {
+    #[inline]
+    pub fn get_bucket(self, hash: u64) -> &'a [u8; BUCKET_BYTES] {
+        &self.0[select_bucket(hash, self.0.len() as u64) as usize]
+    }
+
+    /// `mask` must be that of `hash`.
+    #[inline]
+    pub fn may_contain(self, hash: u64, mask: &FilterMask) -> bool {
+        Bucket::decode_verified(self.get_bucket(hash)).may_contain(mask)
     }
 }
 

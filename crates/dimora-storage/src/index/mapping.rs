@@ -7,16 +7,19 @@ use std::ops::{Deref, DerefMut, Range};
 use memmap2::MmapMut;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+const CACHE_LINE_BYTES: usize = 64;
 
 pub(super) struct Mapping {
     memory: MmapMut,
-    /// Starts at a huge page. The rest of `memory` is never touched, and so never resident.
+    /// Starts in the first cache line of a huge page. The rest of `memory` is never touched, and so never resident.
     range: Range<usize>,
 }
 
 impl Mapping {
-    pub fn allocate(size_bytes: usize) -> io::Result<Self> {
-        let memory = MmapMut::map_anon(size_bytes + HUGE_PAGE_BYTES)?;
+    /// The byte at `aligned_offset` starts a cache line.
+    pub fn allocate(size_bytes: usize, aligned_offset: usize) -> io::Result<Self> {
+        let padding_bytes = aligned_offset.next_multiple_of(CACHE_LINE_BYTES) - aligned_offset;
+        let memory = MmapMut::map_anon(padding_bytes + size_bytes + HUGE_PAGE_BYTES)?;
         let address = memory.as_ptr().addr();
         let start = address.next_multiple_of(HUGE_PAGE_BYTES) - address;
         // A kernel that refuses the advice uses small pages.
@@ -29,7 +32,7 @@ impl Mapping {
         }
         Ok(Self {
             memory,
-            range: start..start + size_bytes,
+            range: start + padding_bytes..start + padding_bytes + size_bytes,
         })
     }
 }

@@ -8,7 +8,6 @@
 
 mod bucket;
 mod entry;
-mod filter_lookup;
 mod flush;
 mod key_value_merge;
 mod mapping;
@@ -29,7 +28,6 @@ use std::sync::Arc;
 pub(crate) use bucket::FilterMask;
 use entry::Entry;
 pub(crate) use entry::{Key, KeyHasher};
-pub(crate) use filter_lookup::FilterLookup;
 pub(crate) use flush::IndexFlush;
 use key_value_merge::{KeyValueFormat, MergeDamage, plan_merge};
 use memtable::Memtable;

@@ -110,23 +110,28 @@ impl<'a> RibbonLookup<'a> {
         }
     }
 
-    /// Reads each cache line of the blocks. They have at most 160 bytes, so four reads suffice.
+    /// Reads each cache line of the blocks. With all columns, a block is exactly one.
     #[inline]
-    pub(super) fn load_cache_lines(&self) -> u8 {
-        let (bytes, step) = (self.words.as_flattened(), self.words.len() * 3);
-        bytes[0] ^ bytes[step] ^ bytes[2 * step] ^ bytes[bytes.len() - 1]
+    pub fn load_cache_lines(&self) -> u8 {
+        let bytes = self.words.as_flattened();
+        bytes[0] ^ bytes[bytes.len() / 2] ^ bytes[bytes.len() - 1]
     }
 
     #[inline]
-    pub(super) fn is_match(&self) -> bool {
+    pub fn is_match(&self) -> bool {
         let mask = u128::from(self.coefficients) << self.shift;
         let (low, high) = self.words.split_at(self.words.len() / 2);
         let has_even_parity = |(low, high): (&[u8; 8], &[u8; 8])| {
             let [low, high] = [*low, *high].map(u64::from_le_bytes);
             ((low & mask as u64) ^ (high & (mask >> 64) as u64)).count_ones() & 1 == 0
         };
-        let columns = low.iter().zip(high).map(has_even_parity);
-        columns.fold(true, |is_match, is_even| is_match & is_even)
+        // Few absent keys pass the first half of the columns, so that branch is predictable.
+        let test_columns = |(low, high): (&[[u8; 8]], &[[u8; 8]])| {
+            let columns = low.iter().zip(high).map(has_even_parity);
+            columns.fold(true, |is_match, is_even| is_match & is_even)
+        };
+        let half_count = MAX_COLUMN_COUNT / 2;
+        (low.chunks(half_count).zip(high.chunks(half_count))).all(test_columns)
     }
 }
 

@@ -13,9 +13,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::bucket::{BUCKET_BYTES, Bucket, FilterMask};
-use super::filter_lookup::FilterLookup;
+use super::bucket::{BUCKET_BYTES, BloomFilter, Bucket, FilterMask, select_bucket};
 use super::mapping::Mapping;
+use super::ribbon::RibbonLookup;
 use super::shard::Shard;
 use super::summary::Summary;
 use super::tree::TreeSummary;
@@ -53,10 +53,10 @@ impl RunDescriptor {
         self.bucket_count.saturating_mul(BUCKET_BYTES as u64)
     }
 
-    /// Never decreases as `hash` increases within the shard, so a sorted stream fills the buckets in order.
+    /// `hash` must be in the run's shard.
     #[inline]
     pub(super) fn select_bucket(&self, hash: u64) -> u64 {
-        ((u128::from(hash << self.shard.bit_count) * u128::from(self.bucket_count)) >> 64) as u64
+        select_bucket(hash << self.shard.bit_count, self.bucket_count)
     }
 }
 
@@ -136,7 +136,7 @@ impl Run {
             self.file.release_cache();
             return Ok(());
         }
-        let bytes = Mapping::allocate(self.descriptor.filter_bytes() as usize);
+        let bytes = Mapping::allocate(self.descriptor.filter_bytes() as usize, 0);
         let mut bytes = bytes.add_context("allocate the filter of", &self.file.name)?;
         self.file.read_at(get_bucket_offset(0), &mut bytes)?;
         for (index, bucket) in (0..).zip(bytes.as_chunks().0) {
@@ -146,19 +146,29 @@ impl Run {
         Ok(())
     }
 
-    /// Returns false if a resident filter excludes `hash`, which must be in the run's shard.
+    /// Returns false if resident buckets exclude `hash`.
     #[inline]
     pub fn may_contain(&self, hash: u64, mask: &FilterMask) -> bool {
-        self.prepare_lookup(hash).is_match(mask)
+        !matches!(self.filter, Filter::Buckets(_))
+            || self.get_bloom_filter().may_contain(hash, mask)
     }
 
+    /// The run must have all hashes, and its filter must be resident.
     #[inline]
-    pub fn prepare_lookup(&self, hash: u64) -> FilterLookup<'_> {
+    pub fn get_bloom_filter(&self) -> BloomFilter<'_> {
+        match &self.filter {
+            Filter::Buckets(buckets) => BloomFilter(buckets.as_chunks().0),
+            _ => panic!("{} has no resident buckets", self.file.name),
+        }
+    }
+
+    /// The run must be that of the shard of `hash`, and its filter must be resident.
+    #[inline]
+    pub fn prepare_ribbon_lookup(&self, hash: u64) -> RibbonLookup<'_> {
         let index = self.descriptor.select_bucket(hash) as usize;
         match &self.filter {
-            Filter::OnDisk => FilterLookup::OnDisk,
-            Filter::Buckets(buckets) => FilterLookup::Bloom(&buckets.as_chunks().0[index]),
-            Filter::Summary(summary) => FilterLookup::Ribbon(summary.prepare_lookup(index, hash)),
+            Filter::Summary(summary) => summary.prepare_lookup(index, hash),
+            _ => panic!("{} has no resident summary", self.file.name),
         }
     }
 

@@ -43,6 +43,11 @@ pub(super) struct SummaryBuilder {
     partition_hashes: Vec<u64>,
 }
 
+/// Returns the index of the first filter word among the words of the record.
+fn locate_filter(bucket_count: usize) -> usize {
+    1 + (bucket_count + 1) + (bucket_count.div_ceil(PARTITION_BUCKET_COUNT) + 1)
+}
+
 impl Summary {
     #[inline]
     pub fn prepare_lookup(&self, bucket_index: usize, hash: u64) -> RibbonLookup<'_> {
@@ -65,7 +70,9 @@ impl Summary {
         let mut offset = [0; 8];
         file.read_at(FILE_HEADER_BYTES, &mut offset)?;
         let offset = u64::from_le_bytes(offset).min(descriptor.size_bytes);
-        let record = Mapping::allocate((descriptor.size_bytes - offset) as usize);
+        let filter_offset =
+            RECORD_HEADER_BYTES + 8 * locate_filter(descriptor.bucket_count as usize);
+        let record = Mapping::allocate((descriptor.size_bytes - offset) as usize, filter_offset);
         let mut record = record.add_context("allocate the filter of", &file.name)?;
         file.read_at(offset, &mut record)?;
         let is_intact = (file.parse_record(offset, &record))
@@ -76,7 +83,7 @@ impl Summary {
 
     fn decode(record: Mapping, bucket_count: usize) -> Option<Self> {
         let partitions_start = bucket_count + 2;
-        let filter_start = partitions_start + bucket_count.div_ceil(PARTITION_BUCKET_COUNT) + 1;
+        let filter_start = locate_filter(bucket_count);
         let words: &[[u8; 8]] = record[RECORD_HEADER_BYTES..].as_chunks().0;
         let read_word = |word: &[u8; 8]| u64::from_le_bytes(*word) as usize;
         let column_count = read_word(words.first()?);
