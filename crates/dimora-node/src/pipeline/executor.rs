@@ -1,13 +1,16 @@
-//! The three threads that execute durable blocks, each of them in order.
+//! The three stages that execute durable blocks, each of them in order.
 //!
 //! `prepare` computes fingerprints and probes the id indexes, `execute` changes the accounts, and `seal`
 //! computes the hashes of the header. A block can be in each of them at a time.
 
+use std::convert::Infallible;
+use std::iter::repeat_n;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use dimora_storage::{BlockPreparer, Deferred, ExecutedBlock, Executor, Preparation, StorageError};
 use dimora_types::Block;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::{CoreEvent, Inspector};
@@ -21,6 +24,10 @@ use crate::monitor::metrics::Metrics;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// With 500 million random ids, preparing a block takes longer than executing it, and includes waits for
+/// the disk.
+const PREPARE_THREAD_COUNT: usize = 2;
+
 /// A thread waits once this many of its results wait for the next thread.
 const STAGE_QUEUE_LENGTH: usize = 4;
 
@@ -33,6 +40,12 @@ pub(super) enum Job<B = Arc<Block>> {
     /// A block, and the time at which it was queued.
     Execute(B, Instant),
     Inspect(Box<dyn FnOnce(&mut Executor) + Send>),
+}
+
+struct UnpreparedJobs {
+    jobs: mpsc::Receiver<Job>,
+    /// Disconnects once the job that was taken last has been passed on, which keeps the jobs in order.
+    last_job_end: mpsc::Receiver<Infallible>,
 }
 
 struct AppliedBlock {
@@ -66,11 +79,15 @@ pub fn spawn_executor(
     let signal = threads.stop_signal().clone();
     executor.set_cancellation(move || signal.is_cancelled());
 
-    let preparer = executor.get_preparer();
-    threads.spawn("prepare", move || {
-        prepare_blocks(&preparer, jobs, &prepared_sender);
-        Ok(())
-    })?;
+    let (_, last_job_end) = mpsc::channel();
+    let jobs = Arc::new(Mutex::new(UnpreparedJobs { jobs, last_job_end }));
+    for sender in repeat_n(prepared_sender, PREPARE_THREAD_COUNT) {
+        let (preparer, jobs) = (executor.get_preparer(), jobs.clone());
+        threads.spawn("prepare", move || {
+            prepare_blocks(&preparer, &jobs, &sender);
+            Ok(())
+        })?;
+    }
     let mut stage = SerialStage {
         context: context.clone(),
         stop_signal: threads.stop_signal().clone(),
@@ -94,16 +111,22 @@ pub fn spawn_executor(
 
 fn prepare_blocks(
     preparer: &BlockPreparer,
-    jobs: mpsc::Receiver<Job>,
+    jobs: &Mutex<UnpreparedJobs>,
     sender: &mpsc::SyncSender<Job<Box<Preparation>>>,
 ) {
-    for job in jobs {
+    loop {
+        let (_own_job_end, end_receiver) = mpsc::channel();
+        let mut queue = jobs.lock();
+        let Ok(job) = queue.jobs.recv() else { return };
+        let previous_job_end = std::mem::replace(&mut queue.last_job_end, end_receiver);
+        drop(queue);
         let prepared = match job {
             Job::Execute(block, queued_at) => {
                 Job::Execute(Box::new(preparer.prepare_block(&block)), queued_at)
             }
             Job::Inspect(read) => Job::Inspect(read),
         };
+        let Err(mpsc::RecvError) = previous_job_end.recv();
         if sender.send(prepared).is_err() {
             return;
         }

@@ -12,9 +12,9 @@ use super::key::{IndexKey, get_id_time};
 use super::prepared::IdProber;
 
 /// The time per old id until one is measured, which is that of a cold page cache, and its bounds.
-const INITIAL_KEY_TIME_NS: u32 = 30_000;
+const INITIAL_KEY_TIME_NS: u32 = 100_000;
 const MIN_KEY_TIME_NS: u32 = 2000;
-const MAX_KEY_TIME_NS: u32 = 200_000;
+const MAX_KEY_TIME_NS: u32 = 500_000;
 
 /// The mean follows about this many of the latest old ids.
 const AVERAGED_KEY_COUNT: usize = 1000;

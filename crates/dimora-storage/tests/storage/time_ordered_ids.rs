@@ -250,6 +250,51 @@ fn the_newest_of_many_versions_of_an_old_id_is_found() {
     }
 }
 
+/// The id's first record is in an outlier tree, and its second in a period tree. The outlier tree is
+/// merged between the preparation of the block and its execution, so it is searched again.
+#[test]
+fn a_prepared_record_is_not_replaced_by_an_older_one_from_a_merged_tree() {
+    let fixture = Fixture::create(0);
+    let store = &mut fixture.open_store().unwrap();
+    let id = build_ordered_id(START_MS + 70_000, 0);
+    let mut blocks = Vec::<Arc<Block>>::new();
+    for index in 0..26 {
+        let time = Timestamp(START_MS + 1000 * index);
+        let mut ids = Vec::from_iter([0, 15, 25].contains(&index).then_some(id));
+        ids.extend(build_ids(time.0..time.0 + 200));
+        ids.extend((index > 16).then_some(build_ordered_id(START_MS - DAY_MS, index)));
+        // The last repeat has an earlier date, so it extends only the retention of the first record.
+        let created_at = if index == 25 {
+            Timestamp(START_MS + 5000)
+        } else {
+            time
+        };
+        let build = |id| Transfer::new(id, BankId(3), Amount(1), Currency::EUR, created_at);
+        let operation = Operation::Transfers(ids.into_iter().map(build).collect());
+        let requests = vec![(fixture.cluster).sign_request(Submitter::Bank(BankId(1)), &operation)];
+        let block = (fixture.cluster).build_block(blocks.last().map(|it| &**it), time, requests);
+        blocks.push(Arc::new(block));
+    }
+    let executor = &mut store.executor;
+    let mut preparation = None;
+    for (index, block) in blocks[..25].iter().enumerate() {
+        executor.execute(block).unwrap();
+        executor.write_checkpoint().unwrap();
+        if index == 16 {
+            preparation = Some(executor.get_preparer().prepare_block(&blocks[25]));
+        }
+    }
+    executor
+        .apply_block(&mut preparation.unwrap())
+        .unwrap()
+        .resolve();
+    let expected = Timestamp(START_MS + 15_000).saturating_add(fixture.cluster.file.id_window());
+    assert_eq!(
+        executor.find_records(id, 1..2).unwrap()[0].1.retain_until,
+        expected
+    );
+}
+
 /// Each block has ids of its own time and outliers, so both kinds of tree are merged.
 #[test]
 fn a_power_loss_during_a_rebuild_a_flush_or_a_merge_loses_no_id() {
