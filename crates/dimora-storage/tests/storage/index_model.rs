@@ -229,7 +229,8 @@ fn check_seed(seed: u64, has_mixed_ids: bool) {
         if random.draw_bool(0.3) {
             damage_file(&disk, random.choose_value(suffixes), random).unwrap();
         }
-        if is_backup_due {
+        // A failure can lose the certificate of the last block, which no later block then replaces.
+        if is_backup_due && height < BLOCK_COUNT as Height {
             let scope = random.choose_value(&[BackupScope::Full, BackupScope::Snapshot]);
             disk = copy_backup(disk, &cluster, scope);
         }

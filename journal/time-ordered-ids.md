@@ -1,0 +1,68 @@
+# Time-ordered ids that cost nothing for the past
+
+**Problem.** Two windows of the target hold 46 billion ids, whose filters would take 41 GB. Version 7 ids skipped a lookup if they were above their
+payer's greatest id, but still got filters. One future-dated or random id ended that shortcut for its bank, and several entry nodes reorder ids.
+
+## Options
+
+Only the last was built. The others' figures are computed.
+
+| option | verdict |
+|---|---|
+| hashed runs per period, with the stragglers in the shards | A bank whose ids are minutes old when they arrive would cost memory again, and an id's place would depend on its arrival |
+| range partitions with a delta each | Returns and repeats write old ids again, so each sweep would touch all 2,900 partitions |
+| time-sorted runs, merged by tier without limit | 4 to 7 rewrites per id. With a size limit, one straggler per run makes an old id's lookup read every newer run |
+| split each flush by its own quantiles | A bank with over half of the load and random times makes every run wide |
+| **time-sorted trees, split by ledger time into a period and its outliers** | Two writes per id, and nothing resident. The split decides only what is merged. A lookup searches each tree whose times include the id's |
+
+A tree is a bulk-loaded B-tree of 4 KiB blocks with checksums. A block's keys are sorted and descend together, so reordered ids share their few leaves,
+and the reads of a level are requested at once. The greatest id per payer remains, per kind and over the runs only, so that another bank's future ids
+cause no read. Only times before 2109 count, or one random number in 64 would be an outlier without a filter, instead of one in 4,096.
+
+Transfers with such ids have no guard and no marker unless the caller asks for them. A marker is indexed by the same rule. A guard is a hash, and costs what a random id does.
+
+## Where the time goes
+
+The storage benchmark in memory-backed files, 20 million transfers in requests of 100, on a busy host, one run each. `docs/storage.md` has the table.
+The profile is of 200 million random ids, in ns per new id. The limit counts cache lines at 7 ns, which is 120 ns of latency with 16 loads in flight, and copies at 2 GB/s.
+
+| part | random | its limit | time-ordered | thread |
+|---|---|---|---|---|
+| filters | 425 | 9 lines: 65 | 0 | prepare |
+| hash, and the reads for false matches | about 70 | 15 | about 20 | prepare |
+| memtable | 80 | 2 lines: 15 | the same code | execute |
+| flush, with the pages and the history | 130 | 40 | | flush |
+| merges, of which the ribbon filters are 150 | 520, with the history's | 8 rewrites of 12 bytes: 100 | | merge |
+| all other threads, with the history | 690 to 805 | | 280 | |
+
+So the index takes about 1.1 µs per random id, which is half a core at 450,000/s and 1.7 cores at 1,500,000/s, and about 0.25 µs per time-ordered id.
+All bytes written per transfer, with 42 for the record and about 29 for the history, were 131 to 153 for random ids and 103 for time-ordered ones.
+
+| change | by itself |
+|---|---|
+| 8 ribbon columns instead of up to 10 | 1.35 to 1.19 bytes per id after a start, with the recent filters. Read calls per transfer rose from 0.011 to 0.015 |
+| filters tested run by run, on aligned blocks, and a ribbon's first half first | preparation over sealing, which cancels the host's speed: 1.85, 1.83, 1.83 to 1.69, 1.71, 1.74 |
+
+**What stands in the way.** Two thirds of the filter time are two load instructions: a miss costs about 30 ns here even when overlapped, not 7. Half of the
+filters' memory is on small pages. Fewer lines would need one cumulative Bloom filter for all recent runs, for about 30% of that time and twice their memory. Not built.
+
+## Clusters
+
+4 nodes on one quiet 32-core host with a virtual disk, offered 2.5 million transfers/s in requests of 100 for 14 s, one run each, before the overload fixes of admission.
+
+| ids | empty | 500 million, cold | busiest threads with the ids |
+|---|---|---|---|
+| random | 1,421,809/s | 1,103,036/s | prepare 76%, execute 60% |
+| time-ordered | 1,508,227/s | 692,682/s | execute 40%, prepare 14% |
+
+The first row led to a second thread for the preparation. In the second no thread was busy.
+
+## Tests
+
+Ten bugs were planted one at a time, and nine failed a test at once. The tenth let an older record from a merged tree replace a prepared one, and now has its own test.
+The first test of an id whose entries span two leaves could not have failed, since its newest version was always in another tree.
+
+The model's test with threads once failed with `UncertifiedBackup(80)`. The injected failure had fallen between the last block and its certificate, so the refusal was right.
+That backup was never restored, and is no longer made.
+
+**Left.** A damaged run rebuilds the whole index of its log, which would read 2 TB at the target. Each 16-byte entry could be 10 with deltas.
