@@ -16,7 +16,9 @@ use crate::disk::Disk;
 use crate::error::{Result, StorageError};
 use crate::identity::{Origin, Purpose, inspect_directory, write_identity};
 use crate::journal::Journal;
-use crate::layout::{DAMAGE_MARKER_NAME, ERA_NAME, JOURNAL_NAME, LOG_DAMAGE_MARKER_NAME};
+use crate::layout::{
+    DAMAGE_MARKER_NAME, ERA_NAME, JOURNAL_NAME, LOG_DAMAGE_MARKER_NAME, SNAPSHOT_PREFIX,
+};
 use crate::log::{LogAppender, LogReader};
 use crate::options::StoreOptions;
 use crate::owner::Owner;
@@ -117,6 +119,8 @@ pub(crate) fn enter_era(directory: &DataDirectory, cluster: &ClusterFile) -> Res
             cluster_era,
         });
     }
+    // The era may have rolled back the block of a snapshot that no start has installed.
+    directory.with_prefix(SNAPSHOT_PREFIX).remove_all_files()?;
     if is_installed {
         let mut appender = LogAppender::create(directory, last_proposal)?;
         if let Some(scan) = scan.filter(|it| it.segment.first_height > appender.last_height()) {

@@ -10,14 +10,15 @@ const WINDOW_CHUNK_COUNT: u64 = 12;
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(64);
 
-/// The rate is measured over this period. A stream is slow if the rest would take over `SLOW_DURATION`.
+/// The rate is measured over this period. A stream is slow if it would end over `SLOW_DURATION` after its start.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
-const SLOW_DURATION: Duration = Duration::from_secs(4);
+const SLOW_DURATION: Duration = Duration::from_secs(6);
 
 pub(super) struct ChunkStream {
     chunk_count: u64,
     received_count: u64,
     requested_count: u64,
+    started_at: Duration,
     timeout: Duration,
     waiting_since: Duration,
     /// The start of the current period of measurement, and `received_count` then.
@@ -31,6 +32,7 @@ impl ChunkStream {
             chunk_count,
             received_count: 0,
             requested_count: 0,
+            started_at: now,
             timeout: FIRST_TIMEOUT,
             waiting_since: now,
             period_start: (now, 0),
@@ -77,7 +79,8 @@ impl ChunkStream {
             let chunk_count = (self.received_count - start_count) as f64;
             let chunks_per_s = chunk_count / (now - started_at).as_secs_f64();
             let remaining_count = (self.chunk_count - self.received_count) as f64;
-            self.is_slow = remaining_count > chunks_per_s * SLOW_DURATION.as_secs_f64();
+            let allowed_duration = (self.started_at + SLOW_DURATION).saturating_sub(now);
+            self.is_slow = remaining_count > chunks_per_s * allowed_duration.as_secs_f64();
             self.period_start = (now, self.received_count);
         }
     }

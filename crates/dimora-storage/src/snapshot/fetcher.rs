@@ -120,7 +120,8 @@ impl SnapshotFetcher {
     }
 
     fn advance_phase(&mut self, now: Duration, requests: &mut Requests) -> Result<()> {
-        let weak_quorum = self.reader.settings.cluster.committee().weak_quorum();
+        let committee = self.reader.settings.cluster.committee();
+        let weak_quorum = committee.weak_quorum();
         let last_height = self.reader.get_last_height();
         let mut peers = self.peers.clone();
         peers.retain(|peer| !self.refuted_peers.contains(peer));
@@ -143,8 +144,11 @@ impl SnapshotFetcher {
             }
             Phase::Ledger(fetch) => {
                 if let Some(report) = self.trigger.get_report(now) {
+                    // A certificate of an earlier era may rest on keys that the disaster has exposed.
+                    let base_height = committee.era().record.base_height();
                     let recent_height = report.target_height.saturating_sub(MAX_SNAPSHOT_AGE);
-                    fetch.request_offers(&peers, recent_height.max(last_height + 1), now, requests);
+                    let min_height = recent_height.max(last_height.max(base_height) + 1);
+                    fetch.request_offers(&peers, min_height, now, requests);
                 }
                 fetch.request_chunks(weak_quorum, now, requests);
             }

@@ -2,6 +2,7 @@
 //!
 //! It fetches from one peer, and from a further one whenever all are slow. Of f+1 one is correct.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub(super) struct LedgerFetch {
     next_request_at: Duration,
     offers: BTreeMap<NodeId, SnapshotOffer>,
     downloads: BTreeMap<NodeId, Download>,
+    /// How often each peer has broken off a download. Otherwise hostile ones could do so in turns for ever.
+    failure_counts: BTreeMap<NodeId, u32>,
 }
 
 impl LedgerFetch {
@@ -112,7 +115,12 @@ impl LedgerFetch {
         let candidates = self.offers.iter().filter(|(peer, offer)| {
             !self.downloads.contains_key(peer) && allowed_sizes.contains(&offer.ledger_bytes)
         });
-        let (peer, offer) = candidates.max_by_key(|(_, offer)| offer.proposal.height())?;
+        let (peer, offer) = candidates.max_by_key(|(peer, offer)| {
+            (
+                Reverse(self.failure_counts.get(peer)),
+                offer.proposal.height(),
+            )
+        })?;
         Some((*peer, offer))
     }
 
@@ -141,6 +149,7 @@ impl LedgerFetch {
             prove_ledger(offer, &download.bytes, cluster)
         } else {
             // The peer has restarted, or has replaced its offer.
+            *self.failure_counts.entry(peer).or_default() += 1;
             ChunkResult::Ignored
         };
         self.downloads.remove(&peer);

@@ -42,8 +42,8 @@ pub(super) struct PageFetch {
     missing: BTreeMap<PageFileId, MissingGeneration>,
     index_bytes: u64,
     downloads: BTreeMap<NodeId, PageDownload>,
-    /// The peers whose download another has overtaken. They are chosen last.
-    slow_peers: BTreeSet<NodeId>,
+    /// How many downloads of each peer were broken off or overtaken. The peer with the fewest is chosen first.
+    failure_counts: BTreeMap<NodeId, u32>,
 }
 
 fn measure_generation(generation: &Generation) -> u64 {
@@ -78,7 +78,7 @@ impl PageFetch {
             missing: BTreeMap::new(),
             index_bytes: total_bytes / INDEX_SIZE_DIVISOR,
             downloads: BTreeMap::new(),
-            slow_peers: BTreeSet::new(),
+            failure_counts: BTreeMap::new(),
         })
     }
 
@@ -141,7 +141,7 @@ impl PageFetch {
     ) -> Result<()> {
         let mut idle_peers = peers.to_vec();
         idle_peers.retain(|peer| !self.downloads.contains_key(peer));
-        idle_peers.sort_by_key(|peer| self.slow_peers.contains(peer));
+        idle_peers.sort_by_key(|peer| self.failure_counts.get(peer).copied());
         for peer in idle_peers {
             if self.downloads.len() < MIN_DOWNLOAD_COUNT.max(weak_quorum)
                 && let Some(missing) = self.select_generation(peer, now)
@@ -186,13 +186,15 @@ impl PageFetch {
             PagesResult::Ignored | PagesResult::Accepted => return Ok(result),
             PagesResult::Unavailable => {
                 missing.lacking_peers.entry(peer).or_insert((now, now)).1 = now;
+                *self.failure_counts.entry(peer).or_default() += 1;
             }
             PagesResult::Refuted => {}
             PagesResult::Complete => {
                 self.missing.remove(&id);
-                let duplicates = self.downloads.extract_if(.., |_, other| other.id() == id);
-                self.slow_peers.extend(duplicates.map(|(other, _)| other));
-                self.slow_peers.remove(&peer);
+                self.downloads.remove(&peer);
+                for (other, _) in self.downloads.extract_if(.., |_, other| other.id() == id) {
+                    *self.failure_counts.entry(other).or_default() += 1;
+                }
             }
         }
         self.downloads.remove(&peer);

@@ -1,5 +1,6 @@
 //! A node fetches a snapshot from three peers, of which one may be hostile, and a start installs it.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::*;
 
+use crate::damage::prune_store;
 use crate::faulty_disk::FaultyDisk;
 use crate::script::{Script, create_options, flip_bit, list_files, read_file};
 
@@ -467,4 +469,50 @@ fn snapshot_that_comes_with_a_copied_directory_is_not_installed() {
         script.open_store(&copy).unwrap().executor.ledger().height(),
         12
     );
+}
+
+/// Each of two peers holds its chunk just too briefly to count as slow, withdraws its offer, and makes another.
+#[test]
+fn peers_that_break_off_in_turns_do_not_keep_the_node_from_a_correct_one() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    let mut peers = Peers::start(&script, 40);
+    let mut fetcher = SnapshotFetcher::new(script.open_store(&disk).unwrap().reader, NODE, 0);
+    let held_responses = RefCell::new(Vec::new());
+    let hold_ledger = |peer, mut response| match &mut response {
+        StateResponse::Ledger { bytes, .. } if peer != FIRST_PEER => {
+            bytes.clear();
+            held_responses.borrow_mut().push((peer, response));
+            None
+        }
+        _ => Some(response),
+    };
+    let is_complete = (0..15).any(|_| {
+        for (peer, response) in held_responses.take() {
+            fetcher.handle_response(peer, &response, peers.now).unwrap();
+        }
+        peers.serve_fetcher(&mut fetcher, 1, &hold_ledger).unwrap()
+    });
+    assert!(is_complete);
+}
+
+#[test]
+fn pruning_node_that_has_lost_its_checkpoint_fetches_a_snapshot_once_no_peer_has_the_blocks() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&disk, name, 100);
+    }
+    let mut peers = Peers::start(&script, 40);
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, 4 << 30);
+    for (oldest_peer_height, is_expected) in [(1, false), (20, true)] {
+        reader.set_oldest_peer_height(Some(oldest_peer_height));
+        let is_complete = peers
+            .serve_fetcher(&mut fetcher, 80, &pass_response)
+            .unwrap();
+        assert_eq!(is_complete, is_expected);
+    }
+    drop((reader, fetcher));
+    check_installation(&script, &disk, 40);
 }
