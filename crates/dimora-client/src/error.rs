@@ -12,7 +12,7 @@ use dimora_dispatch::{DispatchError, NodeFailure, NodeFailures};
 use dimora_transport::Refusal::{UnsupportedVersion, WrongCluster};
 use dimora_transport::TransportError;
 use dimora_types::{
-    BankId, Currency, MAX_DETAILS_BYTES, PublicKey, Refusal, RequestError, RequestFailure,
+    BankId, Currency, Height, MAX_DETAILS_BYTES, PublicKey, Refusal, RequestError, RequestFailure,
 };
 
 use crate::selection_error::SelectionError;
@@ -60,6 +60,12 @@ pub enum ClientError {
          cursor names; compare your bookings with a statement, and continue after the last entry that both have"
     )]
     RolledBack { currency: Currency, sequence: u64 },
+    /// The outcome stream has returned a block that the ledger does not have.
+    #[error(
+        "the ledger was rolled back: it no longer has the block {height} that the stream has read; \
+         continue from the last outcome that both have"
+    )]
+    BlockRolledBack { height: Height },
     /// A statement's bound could not be pinned.
     #[error(
         "ledger time has fallen or stands still, so the statement's bound has no final entry; try again"
@@ -177,6 +183,7 @@ impl ClientError {
             | Self::DetailsKeyMissing { .. }
             | Self::DetailsTooLarge { .. }
             | Self::RolledBack { .. }
+            | Self::BlockRolledBack { .. }
             | Self::CursorBeyondEnd { .. } => ClientErrorKind::NotSent,
         }
     }
@@ -230,7 +237,7 @@ impl ClientError {
             | Self::FastLedgerTime { .. }
             | Self::PeriodEndNotReached { .. }
             | Self::UnsteadyLedgerTime => "period_open",
-            Self::RolledBack { .. } => "rolled_back",
+            Self::RolledBack { .. } | Self::BlockRolledBack { .. } => "rolled_back",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",
             Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",

@@ -60,6 +60,7 @@ mod send_queue;
 mod session;
 mod signer;
 mod statement;
+mod stream_position;
 mod time_search;
 mod updates;
 
@@ -81,3 +82,4 @@ pub use renewal::needs_renewal;
 pub use selection_error::SelectionError;
 pub use signer::Signer;
 pub use statement::{StatementPage, StatementReader};
+pub use stream_position::StreamPosition;

@@ -3,15 +3,14 @@
 //! The summaries of the blocks count once f+1 nodes agree on them. The content is far larger, so each
 //! range of blocks comes from one node, and is checked against the summaries.
 
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use dimora_dispatch::NodeFailure;
 use dimora_types::{
-    Answer, BlockRange, BlockSummary, CONTENT_PAGE_BYTES, ContentError, DecidedOutcome, Height,
-    LedgerAnswer, MAX_SUMMARY_COUNT, NodeId, NodeQuery, StreamQuery, count_range_blocks,
-    decode_block_content,
+    Answer, BlockRange, BlockSummary, CONTENT_PAGE_BYTES, ClusterFile, ContentError,
+    DecidedOutcome, Height, LedgerAnswer, MAX_SUMMARY_COUNT, NodeId, NodeQuery, StreamQuery,
+    count_range_blocks, decode_block_content,
 };
 use futures::{Stream, StreamExt as _, TryStreamExt as _, stream};
 use tokio::time::{Instant, sleep};
@@ -20,6 +19,7 @@ use crate::agreement::PruningQuorum;
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::node_queries::build_answer_failure;
+use crate::stream_position::StreamPosition;
 
 /// The pause before the nodes are asked for new blocks.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,6 +31,7 @@ const CONCURRENT_RANGE_COUNT: usize = 16;
 pub struct DecidedBlock {
     pub summary: BlockSummary,
     pub outcomes: Vec<DecidedOutcome>,
+    pub next_position: StreamPosition,
 }
 
 /// The nodes in the order of preference. The first f+1 take turns.
@@ -68,43 +69,57 @@ impl Client {
         Ok(self.fetch_summaries(height, height).await?[0])
     }
 
-    /// Returns the blocks of `heights` in groups, each block once and in order, and waits for those that do
-    /// not exist yet. After an error, start again behind the last block that it has returned.
+    /// Returns the blocks from `start` to `last_height` in groups, each block once and in order, and waits for
+    /// those that do not exist yet. After an error, start again at the last block's [`DecidedBlock::next_position`].
+    /// Fails with [`ClientError::BlockRolledBack`] if the ledger no longer has a block that it has returned.
     pub fn stream_outcomes(
         &self,
-        heights: RangeInclusive<Height>,
+        start: StreamPosition,
+        last_height: Height,
     ) -> impl Stream<Item = Result<Vec<DecidedBlock>, ClientError>> {
         let sources = Arc::new(Mutex::new(ContentSources {
             nodes: (self.session()).inspect(|dispatcher, now| dispatcher.rank_query_nodes(now)),
             turn_count: 0,
         }));
-        let (first_height, last_height) = heights.into_inner();
-        let fetch_page = move |(first_height, mut ledger_height): (Height, Option<Height>)| async move {
-            if first_height > last_height {
+        let fetch_page = move |(position, mut ledger_height): (StreamPosition, Height)| async move {
+            if position.height() > last_height {
                 return Ok::<_, ClientError>(None);
             }
-            while ledger_height < Some(first_height) {
-                if ledger_height.is_some() {
-                    sleep(POLL_INTERVAL).await;
-                }
-                ledger_height = Some(self.fetch_stream_height().await?);
+            if ledger_height < position.height() {
+                ledger_height = self.wait_for_block(position).await?;
             }
-            let summaries = self.fetch_summaries(
-                first_height,
-                ledger_height.map_or(first_height, |it| it.min(last_height)),
-            );
+            let first_height = position.get_overlap_height();
+            let summaries = self.fetch_summaries(first_height, ledger_height.min(last_height));
             let summaries = summaries.await?;
-            let next_height = first_height + summaries.len() as Height;
-            let ranges = stream::iter(split_into_ranges(&summaries)).map(Ok);
-            Ok(Some((ranges, (next_height, ledger_height))))
+            let new_summaries = position.strip_overlap(&summaries)?;
+            let last_summary = &summaries[summaries.len() - 1];
+            let next_position = StreamPosition::after_block(last_summary, &self.cluster());
+            let ranges = stream::iter(split_into_ranges(new_summaries)).map(Ok);
+            Ok(Some((ranges, (next_position, ledger_height))))
         };
-        stream::try_unfold((first_height.max(1), None), fetch_page)
+        stream::try_unfold((start, 0), fetch_page)
             .try_flatten()
             .map(move |summaries: Result<_, ClientError>| {
                 let sources = sources.clone();
                 async move { self.fetch_blocks(summaries?, &sources).await }
             })
             .buffered(CONCURRENT_RANGE_COUNT)
+    }
+
+    /// Returns the stream's height once it includes the block at `position`.
+    async fn wait_for_block(&self, position: StreamPosition) -> Result<Height, ClientError> {
+        loop {
+            let ledger_height = self.fetch_stream_height().await?;
+            if ledger_height >= position.height() {
+                return Ok(ledger_height);
+            }
+            // The nodes lag, or a resumption has shortened the ledger. It may take days to regain the height.
+            if ledger_height < position.get_overlap_height() && position.has_previous_block() {
+                self.update_cluster().await?;
+                position.check_era(&self.cluster())?;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the summaries of at least one of the blocks from `first_height` to `last_height`.
@@ -174,7 +189,9 @@ impl Client {
                 break;
             }
         }
-        let blocks = tokio::task::spawn_blocking(move || decode_blocks(&summaries, &content));
+        let cluster = self.cluster();
+        let blocks =
+            tokio::task::spawn_blocking(move || decode_blocks(&summaries, &content, &cluster));
         let blocks = blocks
             .await
             .map_err(|it| NodeFailure::Unreachable(it.to_string()))?;
@@ -195,10 +212,15 @@ fn split_into_ranges(mut summaries: &[BlockSummary]) -> Vec<Arc<[BlockSummary]>>
 fn decode_blocks(
     summaries: &[BlockSummary],
     mut content: &[u8],
+    cluster: &ClusterFile,
 ) -> Result<Vec<DecidedBlock>, ContentError> {
     let decode_block = |&summary| {
         let outcomes = decode_block_content(&summary, &mut content)?;
-        Ok(DecidedBlock { summary, outcomes })
+        Ok(DecidedBlock {
+            summary,
+            outcomes,
+            next_position: StreamPosition::after_block(&summary, cluster),
+        })
     };
     summaries.iter().map(decode_block).collect()
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::Result;
-use dimora_client::{Client, ClientError, DecidedBlock};
+use dimora_client::{Client, ClientError, DecidedBlock, StreamPosition};
 use dimora_types::{DecidedOutcome, Height};
 use futures::StreamExt as _;
 
@@ -65,23 +65,24 @@ impl Search {
     pub(super) async fn read_streamed_rows(
         &self,
         client: &Client,
-        mut heights: Range<Height>,
+        heights: Range<Height>,
         mut accept_row: impl FnMut(TransferRow) -> Result<bool>,
     ) -> Result<()> {
-        while !heights.is_empty() {
-            let first_height = heights.start;
-            let mut groups = pin!(client.stream_outcomes(first_height..=heights.end - 1));
+        let mut position = StreamPosition::at_height(heights.start);
+        while position.height() < heights.end {
+            let first_height = position.height();
+            let mut groups = pin!(client.stream_outcomes(position, heights.end - 1));
             while let Some(blocks) = groups.next().await {
                 let blocks = match blocks {
                     // The queries in flight time out while a slow reader blocks standard output.
-                    Err(error) if error.is_retryable() && heights.start > first_height => break,
+                    Err(error) if error.is_retryable() && position.height() > first_height => break,
                     blocks => blocks?,
                 };
                 for block in blocks {
                     if !self.accept_block_rows(&block, &mut accept_row)? {
                         return Ok(());
                     }
-                    heights.start += 1;
+                    position = block.next_position;
                 }
             }
         }

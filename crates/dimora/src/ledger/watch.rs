@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use dimora_client::{Client, ClientConfig, ClientError, DecidedBlock};
+use dimora_client::{Client, ClientConfig, ClientError, DecidedBlock, StreamPosition};
 use dimora_types::{DecidedOutcome, Directory, Height, Refusal};
 use futures::{StreamExt as _, TryStreamExt as _};
 use tokio::task::spawn_blocking;
@@ -48,7 +48,7 @@ pub struct WatchOptions {
 struct Watcher {
     client: Client,
     cursor: Option<LineCursor>,
-    next_height: Height,
+    position: StreamPosition,
     last_height: Height,
 }
 
@@ -72,7 +72,7 @@ impl WatchOptions {
         let mut watcher = Watcher {
             client: Client::new_auditor(self.cluster.create_context()?, key, config),
             cursor: self.cursor,
-            next_height,
+            position: StreamPosition::at_height(next_height),
             last_height,
         };
         let Err(error) = watcher.follow_ledger().await else {
@@ -85,7 +85,7 @@ impl WatchOptions {
             ),
             Some(ClientError::Refused(Refusal::Pruned)) => format!(
                 "the nodes have pruned block {}; pass a later --from-height",
-                watcher.next_height
+                watcher.position.height()
             ),
             _ => return Err(error),
         };
@@ -100,7 +100,7 @@ impl Watcher {
         loop {
             match self.print_blocks().await {
                 Err(error) if error.downcast_ref().is_some_and(ClientError::is_retryable) => {
-                    let height = self.next_height;
+                    let height = self.position.height();
                     print_diagnostic(format_args!("warning: waiting for block {height}: {error}"));
                     sleep(RETRY_DELAY).await;
                 }
@@ -140,12 +140,12 @@ impl Watcher {
                 spawn_blocking(move || format_blocks(&blocks, cursor, &directory)).await?
             }
         };
-        let groups = client.stream_outcomes(self.next_height..=self.last_height);
+        let groups = client.stream_outcomes(self.position, self.last_height);
         let mut texts = pin!(groups.map(format_group).buffered(CONCURRENT_GROUP_COUNT));
-        while let Some((text, block_count)) = texts.try_next().await? {
+        while let Some((text, next_position)) = texts.try_next().await? {
             // A slow reader of standard output must not stop this thread, which serves the connections.
             spawn_blocking(move || print_text(text)).await??;
-            self.next_height += block_count;
+            self.position = next_position;
         }
         Ok(())
     }
@@ -172,12 +172,12 @@ fn register_new_banks(directory: &mut Arc<Directory>, blocks: &[DecidedBlock]) -
     Ok(())
 }
 
-/// Returns the lines after `cursor`, and the number of blocks.
+/// Returns the lines after `cursor`, and the position after the last block.
 fn format_blocks(
     blocks: &[DecidedBlock],
     cursor: Option<LineCursor>,
     directory: &Directory,
-) -> Result<(String, Height)> {
+) -> Result<(String, StreamPosition)> {
     let mut output = Vec::new();
     for block in blocks {
         let cursor = cursor.filter(|cursor| cursor.height == block.summary.height);
@@ -193,5 +193,6 @@ fn format_blocks(
         let first_index = cursor.map_or(0, |cursor| cursor.index.saturating_add(1));
         append_lines(block, first_index, directory, &mut output)?;
     }
-    Ok((String::from_utf8(output)?, blocks.len() as Height))
+    let last_block = blocks.last().expect("a group has at least one block");
+    Ok((String::from_utf8(output)?, last_block.next_position))
 }

@@ -1,6 +1,7 @@
 //! Resumption after the loss of more than f disks.
 
 mod records;
+mod running_watch;
 
 use std::fs;
 
