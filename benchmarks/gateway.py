@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the gateway, statement pages and a large import on a fresh 13-node cluster.
+"""Measures the gateway, statement pages and a large import on a fresh cluster.
 
 cargo build --release -p dimora -p dimora-gateway --bins --examples
 python3 benchmarks/gateway.py
@@ -62,6 +62,21 @@ def measure_statement_pages(address: str) -> None:
     )
 
 
+def measure_paging(address: str) -> None:
+    """Compares the JSON pages of the whole account with one CSV export."""
+    start = time.perf_counter()
+    after, page_count = 0, 0
+    while after is not None:
+        path = f"/v1/accounts/EUR/statement?after={after}&limit={PAGE_ENTRY_COUNT}"
+        after = get_json(address, path)[0]["next_after"]
+        page_count += 1
+    paging_end = time.perf_counter()
+    export = [DIMORA, "account", "statement", "--format=csv", *BANK_OPTIONS]
+    subprocess.run(export, stdout=subprocess.DEVNULL, check=True)
+    export_s = time.perf_counter() - paging_end
+    print(f"{page_count} pages: {paging_end - start:.1f} s; as CSV: {export_s:.1f} s")
+
+
 def measure_import(address: str, row_count: int, kill_after_s: float | None) -> None:
     """Checks that the balance falls by exactly the file's total."""
     total = Decimal(0)
@@ -114,6 +129,7 @@ def run_measurements(arguments: argparse.Namespace) -> None:
             if arguments.rows > 0:
                 measure_import(address, arguments.rows, arguments.kill_after_s)
                 measure_statement_pages(address)
+                measure_paging(address)
         finally:
             gateway.terminate()
 
@@ -124,13 +140,14 @@ def main() -> None:
     parser.add_argument("--duration-s", type=int, default=20)
     parser.add_argument("--rows", type=int, default=1_000_000)
     parser.add_argument("--kill-after-s", type=float, help="of a first import")
+    parser.add_argument("--nodes", default="13")
     parser.add_argument("--base-port", default="12400")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
-        start = [DIMORA, "local", "start", "--dir=.", "--base-port"]
+        start = [DIMORA, "local", "start", "--dir=.", f"--nodes={arguments.nodes}"]
         try:
-            subprocess.check_output([*start, arguments.base_port])
+            subprocess.check_output([*start, f"--base-port={arguments.base_port}"])
             run_measurements(arguments)
         finally:
             subprocess.check_output([DIMORA, "local", "stop", "--dir=."])

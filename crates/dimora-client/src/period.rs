@@ -15,7 +15,7 @@ use crate::statement::{StatementPage, StatementReader};
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The entries that meet all of the conditions. The default selects every entry.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EntrySelection {
     /// Entries after this cursor, which must count the same history of the account.
     pub cursor: Cursor,

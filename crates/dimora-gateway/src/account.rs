@@ -212,6 +212,17 @@ impl StatementPage {
         max_count: usize,
     ) -> Result<Self, ClientError> {
         let mut period = banks.client().open_period(currency, selection).await?;
+        Self::read_next(banks, &mut period, selection, max_count).await
+    }
+
+    /// Reads the next `max_count` entries of `period`, which was opened with `selection`.
+    pub(crate) async fn read_next(
+        banks: &BankResolver,
+        period: &mut PeriodReader,
+        selection: &EntrySelection,
+        max_count: usize,
+    ) -> Result<Self, ClientError> {
+        let currency = period.statement().account().currency;
         let mut page = period.read_page(max_count).await?;
         let opening_balance = page.opening_balance;
         let mut entries = Vec::new();

@@ -14,6 +14,7 @@ use super::error::ApiError;
 use super::extract::{Path, Query, parse_optional};
 use super::response::{CSV_CONTENT_TYPE, ReceiptOption, XML_CONTENT_TYPE};
 use super::state::SharedGateway;
+use super::statement_pages::PageRequest;
 use super::stream::build_streamed_response;
 use crate::account::{Account, AccountList, StatementPage};
 use crate::export::{StatementExport, StatementFormat};
@@ -120,7 +121,15 @@ pub async fn get_statement(
         Format::Csv => (StatementFormat::Csv, CSV_CONTENT_TYPE),
         Format::Camt053 => (StatementFormat::Camt053, XML_CONTENT_TYPE),
         Format::Json => {
-            let page = StatementPage::read(&gateway.banks, currency, &selection, limit).await?;
+            let request = PageRequest {
+                currency,
+                selection,
+                limit,
+            };
+            let page = gateway
+                .statement_pages
+                .read_page(&gateway.banks, request)
+                .await?;
             return Ok(Json(page).into_response());
         }
     };

@@ -20,6 +20,7 @@ mod response;
 mod routes;
 mod server;
 mod state;
+mod statement_pages;
 mod stream;
 mod tls;
 mod token;

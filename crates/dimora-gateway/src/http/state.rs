@@ -14,6 +14,7 @@ use super::batcher::Batcher;
 use super::error::ApiError;
 use super::metrics::Metrics;
 use super::readiness::Readiness;
+use super::statement_pages::StatementPages;
 use crate::banks::BankResolver;
 use crate::redating::AmendableTransfer;
 
@@ -40,6 +41,7 @@ pub struct Gateway {
     pub sealed_transfers: Batcher<AmendableTransfer>,
     pub resolutions: Batcher<Resolution>,
     pub outcomes: OutcomeWatch,
+    pub statement_pages: StatementPages,
     pub instant_timeout: Duration,
     pub tokens: Tokens,
     pub access_log: Option<AccessLog>,
@@ -72,6 +74,7 @@ impl Gateway {
             sealed_transfers: Batcher::start(keyring.clone()),
             resolutions: Batcher::start(keyring.clone()),
             outcomes: OutcomeWatch::new(client.clone()),
+            statement_pages: StatementPages::default(),
             instant_timeout: options.instant_timeout,
             tokens: options.tokens,
             access_log: options.access_log,

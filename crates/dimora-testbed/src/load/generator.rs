@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_client::{Client, ClientConfig, ClusterContext};
 use dimora_ledger::testing::IdPreload;
-use dimora_types::{BankId, Timestamp};
+use dimora_types::{BankId, Operation, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,7 +22,7 @@ use super::connector::{PacketConnector, RelayConnector};
 use super::pool::BankPlacement;
 use super::presign::presign_arrivals;
 use super::recorder::Recorder;
-use super::requests::RequestBuilder;
+use super::requests::{DETAILS_KEY, RequestBuilder};
 use super::schedule::Schedule;
 use super::shards::Shard;
 use crate::child::{read_message, write_message};
@@ -112,6 +112,14 @@ pub fn run_generator() -> Result<()> {
         .map(|bank| read_opening(bank, builder.get_client(bank)))
         .buffer_unordered(OPENING_READ_CONCURRENCY);
     let openings: Vec<_> = runtime.block_on(openings.try_collect())?;
+    if scenario.banks.details_bytes > 0 {
+        let operation = Operation::SetDetailsKey(DETAILS_KEY);
+        let registrations = futures::stream::iter(&openings)
+            .map(|(bank, _)| builder.get_client(*bank).execute(&operation))
+            .buffer_unordered(OPENING_READ_CONCURRENCY);
+        (runtime.block_on(registrations.try_collect::<Vec<_>>()))
+            .context("cannot register the banks' details keys")?;
+    }
     wait_for_standby_connections(openings.iter().map(|(bank, _)| builder.get_client(*bank)));
     write_message(&mut stdout(), &GeneratorReport::Ready(openings))?;
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use dimora_types::{Timestamp, convert_to_ms};
+use dimora_types::{Timestamp, compute_ciphertext_length, convert_to_ms};
 use procfs::{Current, Meminfo};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
@@ -23,12 +23,16 @@ const GIB: f64 = (1u64 << 30) as f64;
 /// Fails if the signed load of `scenario` would not fit into the available memory.
 pub fn check_presign_memory(scenario: &Scenario) -> Result<()> {
     let banks = &scenario.banks;
+    let content_bytes = match banks.details_bytes {
+        0 => banks.reference_bytes,
+        details_bytes => banks.reference_bytes + compute_ciphertext_length(details_bytes),
+    };
     let mut required_bytes = 0.0;
     for (traffic, window) in scenario.list_traffic() {
         let transfer_count = traffic.estimate_transfer_count(&window) * scenario.load_factor;
         for (rank, share) in banks.list_payer_shares(traffic.payers) {
             let overhead_bytes = REQUEST_BYTES / traffic.get_request_size(banks, rank).mean();
-            let bytes = overhead_bytes + TRANSFER_BYTES + banks.reference_bytes as f64;
+            let bytes = overhead_bytes + TRANSFER_BYTES + content_bytes as f64;
             required_bytes += transfer_count * share * bytes;
         }
     }

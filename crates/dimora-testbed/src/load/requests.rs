@@ -7,8 +7,8 @@ use anyhow::Result;
 use dimora_client::Client;
 use dimora_ledger::testing::IdPreload;
 use dimora_types::{
-    Amount, BankId, Currency, Operation, Reference, Signature, SignedRequest, Submitter, Timestamp,
-    Transfer, TransferId, UnsignedRequest,
+    Amount, BankId, Currency, DetailsKey, Operation, Reference, SealedDetails, Signature,
+    SignedRequest, Submitter, Timestamp, Transfer, TransferId, UnsignedRequest,
 };
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -20,6 +20,12 @@ use crate::scenario::{Banks, IdOrder};
 
 /// Amounts are log-uniform from 1 to this many minor units.
 const MAX_AMOUNT: f64 = 1e6;
+
+/// What each bank registers in a scenario with details. Nobody opens them, so it has no secret.
+pub const DETAILS_KEY: DetailsKey = DetailsKey {
+    number: 1,
+    public_key: [9; 32],
+};
 
 #[derive(Clone)]
 pub struct PreparedArrival {
@@ -78,7 +84,13 @@ impl RequestBuilder {
                 (0..settings.reference_bytes)
                     .map(|_| char::from(rng.sample(rand::distr::Alphanumeric))),
             );
+            let details = (settings.details_bytes > 0).then(|| SealedDetails {
+                payee_key_number: DETAILS_KEY.number,
+                payer_key_number: DETAILS_KEY.number,
+                ..SealedDetails::from_random_bytes(settings.details_bytes, |bytes| rng.fill(bytes))
+            });
             Ok(Transfer {
+                details: details.map(Arc::new),
                 reference: Reference::new(&text)?,
                 is_two_phase: rng.random_bool(settings.two_phase_ratio.0),
                 is_linked: is_chain && number < arrival.transfer_count,

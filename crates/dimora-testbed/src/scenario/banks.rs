@@ -1,6 +1,7 @@
 //! The `[banks]` table. A bank's rank is its id: rank 1 is the busiest.
 
 use anyhow::{Result, ensure};
+use dimora_types::MAX_DETAILS_BYTES;
 use serde::Deserialize;
 
 use super::{Interval, Quantity};
@@ -18,6 +19,8 @@ pub struct Banks {
     pub payer_zipf: Quantity,
     pub payee_zipf: Quantity,
     pub reference_bytes: usize,
+    /// The length of each transfer's customer details before encryption, or 0 for none.
+    pub details_bytes: usize,
     pub ids: IdOrder,
     pub batching: Vec<Batching>,
     pub balances: Vec<OpeningBalance>,
@@ -36,6 +39,7 @@ impl Default for Banks {
             payer_zipf: Quantity(1.2),
             payee_zipf: Quantity(1.2),
             reference_bytes: 32,
+            details_bytes: 0,
             ids: IdOrder::Random,
             batching: Vec::new(),
             balances: Vec::new(),
@@ -116,6 +120,7 @@ impl Banks {
         let Self {
             count,
             reference_bytes,
+            details_bytes,
             ..
         } = self;
         ensure!(
@@ -125,6 +130,10 @@ impl Banks {
         ensure!(
             *reference_bytes <= MAX_REFERENCE_BYTES,
             "reference_bytes is {reference_bytes}, expected at most {MAX_REFERENCE_BYTES}"
+        );
+        ensure!(
+            *details_bytes <= MAX_DETAILS_BYTES,
+            "details_bytes is {details_bytes}, expected at most {MAX_DETAILS_BYTES}"
         );
         for (key, value, max) in [
             ("payer_zipf", self.payer_zipf.0, 10.0),

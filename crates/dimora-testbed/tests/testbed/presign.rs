@@ -54,3 +54,14 @@ fn presigned_requests_are_resent_past_forged_receipts_and_a_power_loss() {
     assert!(transfers["settled"].as_u64().unwrap() > 300, "{transfers}");
     assert_eq!(transfers["settled"], transfers["submitted"]);
 }
+
+#[test]
+fn transfers_with_customer_details_settle_and_are_stored() {
+    let fixture = Fixture::new(2, "", "details_bytes = 4000");
+    let report = fixture.run_scenario("--history history.csv --presign", 0);
+    let payment_count = read_payments(&fixture).len() as u64;
+    assert!(payment_count > 0);
+    assert_eq!(report["transfers"]["settled"], payment_count);
+    let disk_bytes = report["nodes"][0]["disk_bytes"].as_u64().unwrap();
+    assert!(disk_bytes > 4000 * payment_count, "{report}");
+}

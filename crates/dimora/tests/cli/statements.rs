@@ -248,3 +248,38 @@ fn the_largest_bulk_call_settles_with_long_text_ids() {
     let report = Gateway::start(&fixture, 1).post_json("/v1/bulk-transfers", &bulk, 200);
     assert_eq!(report["counts"]["settled"], 8192);
 }
+
+#[test]
+fn the_last_page_has_the_transfers_that_settled_during_the_paging() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let send_transfer = |number| {
+        let transfer = serde_json::json!({
+            "id": format_id(number), "payee": "bank-2", "amount": "1", "currency": "EUR"
+        });
+        gateway.post_json("/v1/transfers", &transfer, 200);
+    };
+    let read_page = |after: u64, limit: u64| {
+        let path = format!("/v1/accounts/EUR/statement?after={after}&limit={limit}");
+        let page = gateway.get_json(&path, 200);
+        let entries = page["entries"].as_array().unwrap().iter();
+        let sequences: Vec<_> = entries.map(|it| it["sequence"].as_u64().unwrap()).collect();
+        (
+            sequences,
+            page["next_after"].as_u64(),
+            page["height"].as_u64(),
+        )
+    };
+    (1..=6).for_each(send_transfer);
+    let (sequences, next_after, first_height) = read_page(0, 2);
+    assert_eq!((sequences, next_after), (vec![1, 2], Some(2)));
+    // A request with another limit does not get the page that was read ahead.
+    assert_eq!(read_page(2, 3).0, [3, 4, 5]);
+    let (sequences, next_after, _) = read_page(2, 2);
+    assert_eq!((sequences, next_after), (vec![3, 4], Some(4)));
+    send_transfer(7);
+    let (sequences, next_after, height) = read_page(4, 2);
+    assert_eq!((sequences, next_after), (vec![5, 6], Some(6)));
+    assert!(height > first_height);
+    assert_eq!(read_page(6, 2).0, [7]);
+}
