@@ -77,6 +77,11 @@ async def start_relays(cluster_text: str, bank_region: int) -> str:
     return cluster_text
 
 
+def stop_process(process: asyncio.subprocess.Process) -> None:
+    if process.returncode is None:
+        process.terminate()
+
+
 async def measure(directory: Path, arguments: argparse.Namespace) -> None:
     async with contextlib.AsyncExitStack() as processes:
 
@@ -88,9 +93,7 @@ async def measure(directory: Path, arguments: argparse.Namespace) -> None:
                 stdout=asyncio.subprocess.PIPE,
             )
             processes.push_async_callback(process.wait)
-            processes.callback(
-                lambda: process.returncode is None and process.terminate()
-            )
+            processes.callback(stop_process, process)
             return process
 
         (directory / "scenario.toml").write_text(
@@ -114,23 +117,26 @@ async def measure(directory: Path, arguments: argparse.Namespace) -> None:
             assert gateway.stdout is not None
             url = json.loads(await gateway.stdout.readline())["url"]
             addresses.append(url.removeprefix("http://"))
-        load = await start_program(
-            "examples/message_load",
-            f"--address={addresses[0]}",
-            f"--payee-address={addresses[1]}",
-            "--token-directory=run/banks",
-            "--format=instant",
-            f"--caller-count={arguments.callers}",
-            f"--duration-s={arguments.duration_s}",
-        )
-        print((await load.communicate())[0].decode(), end="")
-        assert load.returncode == 0
+        # A plain pacs.008 takes one block, which shows how fast the cluster is.
+        for payment_format in ["pacs008", "instant"]:
+            load = await start_program(
+                "examples/message_load",
+                f"--address={addresses[0]}",
+                f"--payee-address={addresses[1]}",
+                "--token-directory=run/banks",
+                f"--format={payment_format}",
+                f"--caller-count={arguments.callers}",
+                f"--duration-s={arguments.duration_s}",
+            )
+            output, _ = await load.communicate()
+            assert load.returncode == 0
+            print(f"{payment_format}: {output.decode()}", end="", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--callers", type=int, default=64)
-    parser.add_argument("--duration-s", type=int, default=20)
+    parser.add_argument("--duration-s", type=int, default=15)
     parser.add_argument("--banks", type=int, default=100)
     parser.add_argument(
         "--transfers-per-s", type=int, default=500, help="of the other banks"

@@ -26,8 +26,8 @@ const WARM_UP: Duration = Duration::from_secs(2);
 const PARTIES: &str = "<ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Rossi Bakery and Confectionery Srl</Nm><PstlAdr>\
     <StrtNm>Via Giuseppe Garibaldi</StrtNm><BldgNb>112</BldgNb><PstCd>20121</PstCd><TwnNm>Milano</TwnNm>\
     <Ctry>IT</Ctry></PstlAdr></Dbtr><DbtrAcct><Id><IBAN>IT60X0542811101000000123456</IBAN></Id></DbtrAcct>\
-    <DbtrAgt><FinInstnId><ClrSysMmbId><MmbId>1</MmbId></ClrSysMmbId></FinInstnId></DbtrAgt>\
-    <CdtrAgt><FinInstnId><ClrSysMmbId><MmbId>2</MmbId></ClrSysMmbId></FinInstnId></CdtrAgt>\
+    <DbtrAgt><FinInstnId><Nm>bank-1</Nm></FinInstnId></DbtrAgt>\
+    <CdtrAgt><FinInstnId><Nm>bank-2</Nm></FinInstnId></CdtrAgt>\
     <Cdtr><Nm>Harbour Estates Property Management GmbH</Nm><PstlAdr><StrtNm>Am Sandtorkai</StrtNm>\
     <BldgNb>41</BldgNb><PstCd>20457</PstCd><TwnNm>Hamburg</TwnNm><Ctry>DE</Ctry></PstlAdr></Cdtr>\
     <CdtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></CdtrAcct><Purp><Cd>RENT</Cd></Purp>\

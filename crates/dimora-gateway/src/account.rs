@@ -1,6 +1,6 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
-use dimora_client::{Client, ClientError, EntrySelection, Verified};
+use dimora_client::{Client, ClientError, EntrySelection, PeriodReader, Verified};
 use dimora_types::{AccountState, Currency, Direction, Outcome, Query, ReasonCode, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
