@@ -34,7 +34,8 @@ time_reads() {
   time_command commands dimora ledger commands "${operator[@]}"
   time_command "transfers --limit" dimora ledger transfers --limit 100 "${operator[@]}" 2>/dev/null
   time_command "transfers --bank" dimora ledger transfers --bank bank-1000 "${operator[@]}"
-  time_command watch dimora ledger watch --to-height "$height" "${operator[@]}"
+  time_command "transfers --from" dimora ledger transfers --limit 100 --from "$start_time" "${operator[@]}" 2>/dev/null
+  time_command "watch, 1,000 blocks" dimora ledger watch --to-height $((height < 1000 ? height : 1000)) "${operator[@]}"
 }
 
 cat >load.toml <<END
@@ -47,13 +48,16 @@ dimora-testbed prepare load.toml --dir cluster \
 trap 'kill -KILL "${node_pids[@]}"' EXIT
 start_nodes
 dimora cluster found --key $key >/dev/null
+start_time=$(date -u +%FT%TZ)
 echo "An empty ledger"
 time_reads
 
 dimora-testbed run load.toml --attach cluster >load.log 2>&1 &
 sleep $((load_seconds / 2 + 5))
+start_time=$(date -u +%FT%TZ)
 time_command "positions under load" dimora ledger positions "${operator[@]}"
-wait $! || tail -3 load.log
+wait $! || true
+grep ^transfers load.log
 echo "A ledger of $(du -sm cluster/node-0/data | cut -f1) MiB"
 time_reads
 
@@ -74,5 +78,5 @@ dimora resume start record.json ./[0-3].json >/dev/null
 for node in 0 1 2 3; do cp cluster/cluster.toml cluster/node-$node/; done
 start_nodes
 time_command "start, to the first receipt" dimora transfer send --key cluster/banks/bank-1.key \
-  --to bank-2 --amount 0.01 --timeout 10m
+  --to bank-2 --amount 0.01 --timeout 10m 2>/dev/null
 time_command "history on all nodes" dimora status --wait 10m --history
