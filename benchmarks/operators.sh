@@ -52,13 +52,14 @@ start_time=$(date -u +%FT%TZ)
 echo "An empty ledger"
 time_reads
 
-dimora-testbed run load.toml --attach cluster >load.log 2>&1 &
+# The timeout skips the testbed's audit, which would read the whole history.
+timeout $((load_seconds + 4)) dimora-testbed run load.toml --attach cluster >load.log 2>&1 &
 sleep $((load_seconds / 2 + 5))
 start_time=$(date -u +%FT%TZ)
 time_command "positions under load" dimora ledger positions "${operator[@]}"
 wait $! || true
-grep ^transfers load.log
-echo "A ledger of $(du -sm cluster/node-0/data | cut -f1) MiB"
+transfer_count=$(dimora ledger positions --json "${operator[@]}" | jq '.totals[0].debit_count')
+echo "A ledger of $transfer_count transfers and $(du -sm cluster/node-0/data | cut -f1) MiB"
 time_reads
 
 kill -KILL "${node_pids[@]}"
