@@ -1,13 +1,17 @@
 #!/bin/bash
 # Measures the rate of `ledger watch` and the banks' latency beside it, with one transfer per request.
 # Usage: benchmarks/watch.sh NEW_DIRECTORY NODE_COUNT TRANSFERS_PER_S [BASE_PORT]
-# `dimora` and `dimora-testbed` must be in PATH.
+# It uses all processors. `dimora` and `dimora-testbed` must be in PATH.
 set -euo pipefail
 mkdir "$1"
 cd "$1"
 node_count=$2 transfers_per_s=$3 port=${4:-7400} load_seconds=12
 export DIMORA_CLUSTER=cluster/cluster.toml DIMORA_KEY=cluster/operators/operator-0.key
 node_pids=()
+# An auditor has a machine of its own, so the reader gets the last processor and nothing else does.
+reader_cpu=$(($(nproc) - 1))
+taskset -pc 0-$((reader_cpu - 1)) $$ >/dev/null
+watch=(taskset -c $reader_cpu dimora ledger watch)
 
 get_height() { dimora status --json | jq '[.nodes[].block_height] | min'; }
 
@@ -29,12 +33,12 @@ read_backlog() {
   local start_ms line_count=0
   start_ms=$(date +%s%3N)
   while (($(date +%s%3N) - start_ms < load_seconds * 1000)); do
-    line_count=$((line_count + $(dimora ledger watch --to-height "$backlog_height" | wc -l)))
+    line_count=$((line_count + $("${watch[@]}" --to-height "$backlog_height" | wc -l)))
   done
   echo "  $((line_count * 1000 / ($(date +%s%3N) - start_ms))) outcomes/s"
 }
 
-follow_ledger() { timeout $load_seconds dimora ledger watch --from-height "$(get_height)" >/dev/null || true; }
+follow_ledger() { timeout $load_seconds "${watch[@]}" --from-height "$(get_height)" >/dev/null || true; }
 
 read_positions() {
   local start_ms
@@ -63,5 +67,5 @@ measure_latency "no reader" true
 backlog_height=$(get_height)
 measure_latency "backlog" read_backlog
 measure_latency "no reader" true
-measure_latency "following" follow_ledger
 measure_latency "positions" read_positions
+measure_latency "following" follow_ledger
