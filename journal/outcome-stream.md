@@ -32,3 +32,21 @@ replaced a transfer by any read, with the transfer's true leaf. So the digest co
 
 In the directory it would be an update of the cluster file, on which released bank programs stop, and a new kind of submitter.
 It is a set in the ledger's state instead. The key can therefore make no ordered read, and so cannot read positions.
+
+## Measurements
+
+`benchmarks/watch.sh`, one run each on an idle machine with 32 virtual processors, in memory, with no network delay and one transfer per request. The reader shared the processors with the nodes; the script now gives it one of its own, which has not been run.
+
+| nodes, transfers/s | reader | outcomes/s | p50, ms | p99, ms | generator lateness, ms |
+|---|---|---|---|---|---|
+| 13, 80,000 | none, before and after | | 64, 63 | 90, 90 | 2.2 |
+| | follows the ledger | | 63 | 89 | 2.2 |
+| | reads a backlog | 621,000 | 79 | 121 | 3.8 |
+| 4, 250,000 | none | | 89 | 120 | 3.2 |
+| | reads a backlog | 549,000 | 109 | 169 | 4.4 |
+
+**A backlog at full speed raises the p99 by 35 to 40%, against a target of 10% at 300,000 outcomes/s.** The cause is not established. On a busy machine an outcome cost the serving nodes 1.8 µs in all and the reader 2.5 µs, so each of five serving nodes spends about a fifth of a core. The reader decodes on up to 20 threads at once, which points at the shared processors. If the rise stays with a separate reader, the nodes must pace the content.
+
+## `ledger transfers` for all banks
+
+It merged the entries of every account, and a node allows 200 queries per second: with 2,400 banks the first 100 rows took 10.8 s. A query for many accounts would still need a binary search in each for `--from`. From the stream they take 0.14 s, also with `--from`, among 7.9 million transfers. For that, the end of a reservation carries its reference.

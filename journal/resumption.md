@@ -36,3 +36,14 @@ has started. So a record with a higher number may replace a file's last update, 
 
 A nonce in each confirmation would bind a start to one installation, as in the founding. But anyone can assemble another start from the
 signed record, so it helps only if the operators sign twice. It was not built.
+
+## Duration
+
+`benchmarks/operators.sh`: 4 nodes are killed after a load of 100 transfers per request, and two lose their disks. One run each, in memory, on 4 cores of a busy machine, with the four installations at once.
+
+| transfers | export | plan | slowest installation | start, to the first receipt | history on all nodes, afterwards |
+|---|---|---|---|---|---|
+| 2.0 million | 0.1 s | 2.8 s | 2.9 s | 1.3 s | 8 s |
+| 7.9 million | 0.2 s | 4.5 s | 5.8 s | 1.1 s | 29 s |
+
+The id log grows with the ledger, at 39 bytes per transfer, and is copied by the plan and by each restore. A straight line through the two rows gives 85 s for 100 million transfers. **That size has not been measured.**

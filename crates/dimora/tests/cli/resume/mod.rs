@@ -1,5 +1,6 @@
 //! Resumption after the loss of more than f disks.
 
+mod kept_state;
 mod records;
 mod running_watch;
 
