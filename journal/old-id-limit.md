@@ -22,7 +22,8 @@ Ids of the last flush, and time-ordered ids within 10 minutes of the newest, are
 |---|---|
 | 80 million random ids, 30,000 old ones offered per second in requests of 1,000, on 4 busy cores | 0.63 s, with 99,247 answered |
 | the same with time-ordered ids | 0.40 s, with 55,261 answered |
-| 200 million random ids, 100,000 per second in requests of 8,000, on a quiet host | **4.97 s** |
+| 200 million random ids, 100,000 per second in requests of 1,000, on a quiet host | 0.42 s, with 108,030 answered |
+| the same in requests of 8,000, before the price started at 100 µs | **4.97 s** |
 
 A request is admitted whole, and each entry node admitted one at the same moment. Bounding that needs a client that splits a refused request, or entry nodes that take turns.
-The price now starts at 100 µs instead of 30. Resolutions, returns and queries of old ids are not charged. No run was made without the limit.
+Importing a file of 300,000 undated rows again, 3 million transfers later, took 20 s, against 6.4 s the first time. Resolutions, returns and queries of old ids are not charged. No run was made without the limit.

@@ -55,7 +55,17 @@ filters' memory is on small pages. Fewer lines would need one cumulative Bloom f
 | random | 1,421,809/s | 1,103,036/s | prepare 76%, execute 60% |
 | time-ordered | 1,508,227/s | 692,682/s | execute 40%, prepare 14% |
 
-The first row led to a second thread for the preparation. In the second no thread was busy.
+The first row led to a second thread for the preparation. With it and those fixes, offered 2.2 million for 12 s:
+
+| ids | empty | 500 million, cold | busiest threads with the ids |
+|---|---|---|---|
+| random | 1,898,778/s | 1,452,844/s: 77% | execute 70%, both prepare threads 88% together, merges 54% |
+| time-ordered | 2,014,500 and 1,825,344/s | 769,089 and 1,089,667/s: 38 and 60% | execute 38 and 63%, prepare 13 and 22% |
+
+**Both miss their targets of 80 and 95%, and the second is not traced.** Its processor time per transfer is near the empty ledger's, and one run kept the full rate
+for 4 s before it began to stall. The guess is the one virtual disk: four nodes write about 1.7 GB/s to it, just after a preload of 29 GB that itself reached only 0.6 GB/s.
+But the run with random ids did not stall so. In memory-backed files, on four shared cores at an offered 350,000/s, 500 million time-ordered ids gave 329,363/s against 353,800/s,
+at the same processor time and memory. The next experiment is a control that writes 29 GB of other data before an empty ledger's run, with the time of each sync recorded.
 
 ## Tests
 
