@@ -128,7 +128,8 @@ pub enum StorageError {
     IncompleteBackup(String),
     #[error(
         "the backup would lack block {0}: pass the node's archive, wait until the node has fetched \
-         the block, or use a new directory if the node has pruned it"
+         the block, or use a new directory if the node has pruned it. If its peers have pruned it, \
+         only --snapshot works"
     )]
     BackupGap(Height),
     #[error(

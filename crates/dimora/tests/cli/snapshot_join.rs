@@ -109,3 +109,22 @@ fn node_whose_peers_have_pruned_its_next_block_joins_with_its_journal() {
         !(fixture.get_status()["problems"].to_string()).contains("damaged_log")
     });
 }
+
+/// The node keeps its blocks from before the snapshot, and no peer can fill the gap after them.
+#[test]
+#[should_panic(expected = "the backup would lack block")]
+fn node_with_a_permanent_gap_can_back_up_its_later_blocks() {
+    let fixture = start_pruning_cluster();
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
+    wait_until_joined(&fixture);
+    stop_node(&fixture, 3);
+    let config = fixture.read_file("node-3/node.toml");
+    let config = config.replace("prune = true\nlocal_log_mib = 0\n", "");
+    fixture.write_file("node-3/node.toml", &config);
+    let height = send_payment(&fixture);
+    (0..3).for_each(|node| wait_until_pruned(&fixture, node, height));
+    fixture.run("local stop --dir .").expect_code(0);
+    fixture.run("local start --dir .").expect_code(0);
+    wait_until_joined(&fixture);
+    (fixture.run(&format!("backup create node-3/data backup {CLUSTER}"))).expect_code(0);
+}
