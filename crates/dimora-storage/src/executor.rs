@@ -301,10 +301,11 @@ impl Executor {
 
     fn maintain_state(&mut self) -> Result<()> {
         if let Some(handle) = &self.running_checkpoint
-            && let Some(flushed) = handle.poll_result()?
+            && let Some(result) = handle.poll_result().transpose()
         {
+            // A handle yields its result once, so it must be gone before an error is handled.
             self.running_checkpoint = None;
-            self.state.finish_checkpoint(flushed);
+            self.state.finish_checkpoint(result?);
         }
         self.state.maintain_indexes()?;
         let is_requested = self.reopen_at.is_none()

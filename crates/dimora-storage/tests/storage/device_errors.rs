@@ -271,6 +271,26 @@ fn a_start_in_an_outage_that_passes_every_probe_loses_no_history_or_evidence() {
     }
 }
 
+/// The checkpoint's job reads the filter of the run that it has just written.
+#[test]
+fn an_id_run_that_is_unreadable_during_its_checkpoint_is_built_again() {
+    let script = Script::new(20);
+    let mut total_damage_count = 0;
+    for run_number in 0..12 {
+        let disk = FaultyDisk::default();
+        let options = StoreOptions {
+            read_error_timeout: Duration::ZERO,
+            id_filter_bytes: 1 << 20,
+            ..create_options()
+        };
+        let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+        disk.fail_reads_after_creation(&format!("index-{run_number:012}.run.tmp"));
+        script.advance_store(&mut store, 20);
+        total_damage_count += store.reader.get_damage_count();
+    }
+    assert!(total_damage_count > 0);
+}
+
 #[test]
 fn a_merge_in_an_outage_that_passes_every_probe_loses_no_history() {
     let script = Script::generate(60, 40, 3600);

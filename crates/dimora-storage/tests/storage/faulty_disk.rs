@@ -43,6 +43,8 @@ struct DiskState {
     action: Option<(usize, Box<dyn FnOnce() + Send>)>,
     /// The file that disappears just before its next rename.
     deleted_source: Option<String>,
+    /// The next file that is created under this name is unreadable.
+    unreadable_new_name: Option<String>,
 }
 
 #[derive(Default)]
@@ -134,6 +136,10 @@ impl FaultyDisk {
         self.get_file_state(name).lock().failing_read_count = read_count;
     }
 
+    pub fn fail_reads_after_creation(&self, name: &str) {
+        self.state.lock().unreadable_new_name = Some(name.to_owned());
+    }
+
     pub fn get_listing_count(&self) -> usize {
         self.state.lock().listing_count
     }
@@ -201,6 +207,10 @@ impl Disk for FaultyDisk {
         self.check_writable()?;
         if self.state.lock().is_full {
             return Err(io::Error::from_raw_os_error(ENOSPC));
+        }
+        let unreadable_name = (self.state.lock().unreadable_new_name).take_if(|it| it == name);
+        if unreadable_name.is_some() {
+            self.fail_reads(name, usize::MAX);
         }
         Ok(self.wrap_file(name, self.inner.create_file(name)?))
     }
