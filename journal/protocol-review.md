@@ -181,7 +181,7 @@ without its fix.
 |---|---|---|
 | A fetch named the peer's ack, and an answer descends from there for at most 8 MB. A node that lacked more of an uncertified lane got the same batches every time. With f nodes down, that correct lane was still stalled after 30 s. | `uncertified_gap_larger_than_one_answer_is_repaired` | A fetch names the highest batch that the node lacks. |
 | A node on a fork fetched the other branch every 100 ms, although it had stored it: 29 copies in 3 s. | `stored_batch_of_another_branch_is_not_fetched_again` | the same |
-| An owner sent two peers batches with invalid signatures, once. The third fetched and discarded them at 32 MB/s, which is both peers' whole fetch budget. | `unusable_batches_are_not_fetched_repeatedly` | Discarded bytes are charged per lane and relay. The owner, and fetches of certified batches, are exempt. |
+| An owner sent two peers batches with invalid signatures, once. The third fetched and discarded them at 32 MB/s, which is both peers' whole fetch budget. | `unusable_batches_are_fetched_again_only_within_a_budget` | Discarded bytes are charged per lane and relay. The owner, and fetches of certified batches, are exempt. |
 
 Three other fixes for the last one were rejected on paper. Checking the signature before relaying leaves the batches
 that are discarded because their height is taken. A back-off that ends when the lane advances can be reset by the

@@ -215,6 +215,12 @@ fn a_close_stays_unchanged_and_verifies_offline() {
         "backup create node-0/data snapshot --snapshot {CLUSTER}"
     )))
     .expect_code(0);
+    let entries = fixture.get_path("node-0/data").read_dir().unwrap();
+    let mut names = entries.map(|entry| entry.unwrap().file_name());
+    assert!(
+        !names.any(|name| name.to_string_lossy().starts_with("backup-")),
+        "a snapshot counts as a backup"
+    );
 
     let verify = |report: &Value| {
         fixture.write_file("close.json", &report.to_string());

@@ -117,7 +117,7 @@ fn cold_quorum_ends_no_view_and_answers_every_request_once_it_is_warm() -> TestR
 #[test]
 fn cold_primary_does_not_hand_over_to_equally_cold_nodes() -> TestResult {
     for percent in [5, 10] {
-        let mut config = build_fast_block_config(1, 4);
+        let mut config = SimulationConfig::new(1, 4);
         config.consensus.proposal_window = 32;
         let simulation = run_cold_cluster(config, &[0, 1, 2, 3], percent)?;
         let mut events = simulation.record().events.iter();

@@ -49,6 +49,7 @@ fn primary_with_a_slow_downlink_recovers_from_a_short_delay() -> TestResult {
 pub struct CountBatches {
     direct_count: Arc<AtomicUsize>,
     pub relayed_count: Arc<AtomicUsize>,
+    relayed_bytes: Arc<AtomicUsize>,
 }
 
 impl Behavior for CountBatches {
@@ -59,6 +60,7 @@ impl Behavior for CountBatches {
             let count = if batch.lane() == *from {
                 &self.direct_count
             } else {
+                (self.relayed_bytes).fetch_add(batch.payload_bytes(), Ordering::Relaxed);
                 &self.relayed_count
             };
             count.fetch_add(1, Ordering::Relaxed);
@@ -288,7 +290,10 @@ impl Behavior for SendUnsignedBatches {
 }
 
 #[test]
-fn unusable_batches_are_not_fetched_repeatedly() -> TestResult {
+fn unusable_batches_are_fetched_again_only_within_a_budget() -> TestResult {
+    const DURATION_S: usize = 40;
+    const RELAY_COUNT: usize = 2;
+    const BUDGET_BYTES_PER_S: usize = 128_000;
     let (owner, excluded_node) = (NodeId(2), NodeId(3));
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
     simulation.check_progress(from_s(5))?;
@@ -297,11 +302,18 @@ fn unusable_batches_are_not_fetched_repeatedly() -> TestResult {
     let load = simulation.start_load(build_bulk_load(owner));
     simulation.run_for(from_ms(100))?;
     simulation.stop_load(load);
-    // The relays pace their acks, so the first fetch covers only some batches and a second one the rest.
-    simulation.run_for(from_s(10))?;
+    simulation.run_for(from_s(3))?;
     let counts = CountBatches::default();
     add_behavior(&simulation, excluded_node, counts.clone());
-    simulation.run_for(from_s(5))?;
-    assert_eq!(counts.relayed_count.load(Ordering::Relaxed), 0);
+    simulation.run_for(from_s(DURATION_S as u64))?;
+    // A relay's last answer may overdraw its budget by the whole lane.
+    let status = simulation.get_status(owner).expect("the owner runs");
+    let lane_bytes = status.nodes[owner.index()].lane_bytes as usize;
+    let max_bytes = RELAY_COUNT * (BUDGET_BYTES_PER_S * DURATION_S + lane_bytes);
+    let relayed_bytes = counts.relayed_bytes.load(Ordering::Relaxed);
+    assert!(
+        (1..=max_bytes).contains(&relayed_bytes),
+        "relayed_bytes is {relayed_bytes}, and max_bytes {max_bytes}"
+    );
     simulation.check_progress(from_s(5))
 }

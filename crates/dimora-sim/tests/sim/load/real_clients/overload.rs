@@ -30,6 +30,10 @@ pub fn run_overload(
     }
     simulation.check_progress(from_s(11))?;
     assert_eq!(list_rules(&simulation), []);
+    // A failed request is not retried, so no check of the waits would notice it.
+    let failures = simulation.record().failed_attempts.iter();
+    let failure_count = (failures.filter(|it| SMALL_BANKS.contains(&it.bank.0))).count();
+    assert_eq!(failure_count, 0, "requests of small banks fail");
     Ok((simulation, start..start + from_s(6)))
 }
 
@@ -100,9 +104,13 @@ fn three_times_the_capacity_of_the_verifiers_keeps_the_throughput() {
 #[test]
 fn waits_are_normal_2_s_after_an_overload() {
     let (simulation, period) = run_overload(Bottleneck::Execution, CAPACITY_PER_S * 2, 1).unwrap();
-    let wait = simulation.get_longest_wait_since(period.end + from_s(2));
+    let start = period.end + from_s(2);
+    let wait = simulation.get_longest_wait_since(start);
     assert!(
         wait < from_s(1),
         "a request after the overload waits {wait:?}"
     );
+    let failures = simulation.record().failed_attempts.iter();
+    let failure_count = failures.filter(|it| it.started_at >= start).count();
+    assert_eq!(failure_count, 0, "requests after the overload fail");
 }
