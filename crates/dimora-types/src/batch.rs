@@ -9,6 +9,7 @@ use crate::batch_banks::BatchBanks;
 use crate::batch_verifier::BatchVerifier;
 use crate::hash::{Digest, Hasher, Link, Tip};
 use crate::ids::{Height, NodeId, Timestamp};
+use crate::operation::Submitter;
 use crate::request::SignedRequest;
 use crate::request_list::RequestList;
 use crate::signed::{Signable, Signed};
@@ -36,6 +37,8 @@ pub struct Batch {
     #[borsh(skip)]
     operation_count: usize,
     #[borsh(skip)]
+    has_node_requests: bool,
+    #[borsh(skip)]
     link: OnceLock<Link>,
     #[borsh(skip)]
     banks: OnceLock<BatchBanks>,
@@ -58,15 +61,22 @@ impl Batch {
         timestamp: Timestamp,
         requests: RequestList,
     ) -> Self {
-        let sum_up =
-            |count: fn(&SignedRequest) -> usize| requests.as_slice().iter().map(count).sum();
+        let (mut payload_bytes, mut transfer_count, mut operation_count) = (0, 0, 0);
+        let mut has_node_requests = false;
+        for request in requests.as_slice() {
+            payload_bytes += request.encoded_len();
+            transfer_count += request.transfer_count();
+            operation_count += request.operation_count();
+            has_node_requests |= matches!(request.submitter(), Submitter::Node(_));
+        }
         Self {
             lane,
             parent,
             timestamp,
-            payload_bytes: sum_up(SignedRequest::encoded_len),
-            transfer_count: sum_up(SignedRequest::transfer_count),
-            operation_count: sum_up(SignedRequest::operation_count),
+            payload_bytes,
+            transfer_count,
+            operation_count,
+            has_node_requests,
             requests,
             link: OnceLock::new(),
             banks: OnceLock::new(),
@@ -106,6 +116,11 @@ impl Batch {
     /// The sum of [`SignedRequest::operation_count`].
     pub fn operation_count(&self) -> usize {
         self.operation_count
+    }
+
+    /// Returns true if a node is the submitter of a request, as of its evidence.
+    pub fn has_node_requests(&self) -> bool {
+        self.has_node_requests
     }
 
     /// Decoding a batch computes this, so that the core's thread need not.

@@ -62,7 +62,8 @@ impl Endorsements {
         if self.unordered.is_empty() {
             return;
         }
-        for request in block.requests() {
+        let batches = block.batches.iter().filter(|it| it.has_node_requests());
+        for request in batches.flat_map(|batch| batch.requests()) {
             if request.submitter() == Submitter::Node(env.node)
                 && request.public_key() == env.key.public_key()
                 && let Operation::RecordEvidence(evidence) = request.decode_operation()
