@@ -23,6 +23,9 @@ const MAX_SERVED_BLOCK_COUNT: u16 = 256;
 /// The resolution of a timer.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(250);
 
+/// The core forms no certificate for an older block.
+const MAX_UNCERTIFIED_BLOCK_COUNT: usize = 1025;
+
 impl Simulation {
     pub(super) fn schedule_task(&mut self, host: usize, time: Duration, task: Task) {
         let incarnation = Some(self.hosts[host].incarnation);
@@ -311,13 +314,11 @@ impl Simulation {
         let header = executed.header;
         self.report_execution(host, &executed);
         let process = self.get_process(host);
-        if block
-            .requests()
-            .any(|request| process.waiting_requests.contains(&request.digest()))
-        {
-            process
-                .uncertified_blocks
-                .insert(header.height, (block, executed));
+        // As in the service, a resend that arrives before the certificate is answered from this block.
+        let blocks = &mut process.uncertified_blocks;
+        blocks.insert(header.height, (block, executed));
+        if blocks.len() > MAX_UNCERTIFIED_BLOCK_COUNT {
+            blocks.pop_first();
         }
         if !self.hosts[host].is_faulty {
             self.history.check_header(self.hosts[host].node, &header)?;

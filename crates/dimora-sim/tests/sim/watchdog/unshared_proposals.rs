@@ -79,16 +79,24 @@ impl Behavior for KeepView {
 fn replace_key_of_primary(
     seed: u64,
     is_hostile: bool,
+    is_slow_from_start: bool,
 ) -> Result<(Duration, Option<Rule>), Violation> {
     let mut simulation = Simulation::new(SimulationConfig::new(seed, 4).with_interval(from_ms(20)));
-    // A node that slowed down later would take that for a queue on its links, and lengthen its limits.
     let primary = simulation.committee().get_master_primary(View(1));
-    for (node, delay) in [(primary, from_ms(100)), (NodeId(3), from_ms(150))] {
-        simulation.start_fault(Fault::SlowCpu { node, delay });
+    let slow_down_nodes = |simulation: &mut Simulation| {
+        for (node, delay) in [(primary, from_ms(100)), (NodeId(3), from_ms(150))] {
+            simulation.start_fault(Fault::SlowCpu { node, delay });
+        }
+    };
+    if is_slow_from_start {
+        slow_down_nodes(&mut simulation);
     }
     simulation.start_load(Load::new(50.0));
     simulation.run_for(from_s(2))?;
     start_cooldown(&mut simulation)?;
+    if !is_slow_from_start {
+        slow_down_nodes(&mut simulation);
+    }
     simulation.run_for(from_s(2))?;
     assert_eq!(simulation.get_master_primary(), primary);
     if is_hostile {
@@ -111,16 +119,19 @@ fn replace_key_of_primary(
 
 #[test]
 fn primary_resigns_if_its_new_key_voids_its_proposals() -> TestResult {
-    let (wait, rule) = replace_key_of_primary(1, false)?;
-    assert_eq!(rule, Some(Rule::Resignation));
-    assert!(wait < from_ms(2500), "{wait:?}");
+    for is_slow_from_start in [false, true] {
+        let (wait, rule) = replace_key_of_primary(1, false, is_slow_from_start)?;
+        assert_eq!(rule, Some(Rule::Resignation));
+        assert!(wait < from_ms(2500), "{wait:?}");
+    }
     Ok(())
 }
 
+/// A node that slowed down later would take that for a queue on its links, and lengthen its limits.
 #[test]
 fn node_that_has_accepted_proposals_under_a_replaced_key_is_no_veto() -> TestResult {
     for seed in 1..=4 {
-        let (wait, _) = replace_key_of_primary(seed, true)?;
+        let (wait, _) = replace_key_of_primary(seed, true, true)?;
         assert!(wait < from_s(5), "seed {seed}: {wait:?}");
     }
     Ok(())
