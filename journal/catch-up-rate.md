@@ -37,3 +37,20 @@ faster executor would meet at once.
 ranges after a timeout, to save a timeout for each. A simulated rise by a factor of 100 took 2.20 s with that, and 2.17 s without.
 
 **Under loss.** `loss/catch-up.toml` had longest waits of 875 and 893 ms on four busy cores. The 25 to 43 s of the earlier release came from CUBIC (`lossy-links.md`).
+
+## A minute away
+
+`join/away-one-minute.toml`, one run on 32 cores, with the four nodes on one disk and 20 ms blocks. The generator's lateness was 7.7 ms at p99.
+
+| measure | result | target |
+|---|---|---|
+| votes after | 14 s | |
+| up to date after | 22.3 s: 12.3 million transfers, 550,000/s | 60 s |
+| longest wait of a bank | **6.0 s**, during the catch-up; 0.46 s before it | 2 s |
+| the node's peak memory | 2,080 MiB | |
+
+**The wait misses the target, and its cause is not traced.** It grew for 10 s while the node was still `catching_up`, so it lay with the three nodes that served. The host
+withheld 210 s of processor time during that run, and the returning node wrote over 100 MB/s to their disk. With links of 400 Mbit/s that the catch-up filled, 30,000 transfers/s
+and the data in memory, the longest wait was 325 ms, as before the return. So the links are not the cause. The next run should keep the data in memory, or use separate machines.
+
+A node still votes from 1,024 blocks behind, which is 20 s at this pace. It counts towards the margin in `status` then, although it acks nothing until it has executed them.

@@ -19,12 +19,29 @@ The repair of pages now uses the same server and messages.
 
 An empty node fetches no block until it has decided, for at most 3 s. One stored block would turn the rest of the history into a gap in its log, which raises an alert.
 
+## Measurement
+
+`join/empty-node.toml`: 7 nodes on one 32-core host, 100 million random ids, 40,000 presigned transfers/s of one per request, 2 Gbit/s and 40 to 80 ms. The first peer forges. In the
+first run the host withheld 385 s of processor time. The generator's lateness was 4.6 and 1.0 ms at p99.
+
+| step | run 1 | run 2 | least |
+|---|---|---|---|
+| links, estimates and the ledger | 1.6 s | 0.5 s | 0.4 s: five round trips |
+| 3,804 MiB of pages | 21.7 s | 18.1 s | 16.5 s on the link, beside the live batches; 17.6 s with the forged generation |
+| the index | 5.4 s | 3.6 s | |
+| the blocks since the snapshot, until it is up to date | 4.7 s | 2.7 s | 2 s at 500,000 transfers/s |
+| **total** | **33.5 s** | **24.9 s** | |
+| longest wait of a bank | 657 ms | 373 ms | |
+
+The link stands in the way. The recovery of the floors ended after 12 to 13 s, during the download. Building the index while the pages arrive would save the third row.
+
 ## What the tests found
 
 - A node on a quiet cluster never reported `block_unavailable`, and so never asked for a snapshot. A lane without a gap grew with each heartbeat, which counted as progress.
   The position now ends at the lowest committed cut.
 - One forged proposal ended the fetch of older blocks for all peers, and the next attempt waited for the scrub of every page file: an hour per 100 GiB. A forged parent now
   passes the repair to the next peer, and a failure is retried within the pass.
+- By reading: hostile peers could take turns at breaking off a download just before it counted as slow. The peer with the fewest failures is now chosen, and a download is slow if it would end over 6 s after its start.
 - In small simulations the blocks overtook the snapshot. The fetch then ends, and its files are removed.
 - 1,500 seeds of the simulator with a threshold of 64 blocks found no violation. A quarter of all seeds keep it.
 
