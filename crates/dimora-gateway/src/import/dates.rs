@@ -17,7 +17,7 @@ use crate::redating::MAX_CLOCK_LEAD;
 
 const DAY: Duration = Duration::from_hours(24);
 /// How far local time can be ahead of UTC.
-const MAX_ZONE_LEAD: Duration = Duration::from_hours(14);
+pub(super) const MAX_ZONE_LEAD: Duration = Duration::from_hours(14);
 /// The generator of an id may have the wrong day, month or year. A later time is random bits.
 const MAX_UUID_TIME_LEAD: Duration = Duration::from_hours(367 * 24);
 /// The start of 2022, in which the layout of version 7 was first published.

@@ -233,8 +233,8 @@ impl ExceptionMessage<'_> {
         let dates = TimeRange::find_earliest([
             self.application_header.dates,
             (self.header).parse_date("CreDtTm", DateKind::Creation, self.now)?,
-            (self.header).parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?,
-            fields.parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?,
+            (self.header).parse_settlement_date(&self.header, false, self.now)?,
+            fields.parse_settlement_date(&self.header, false, self.now)?,
         ]);
         Ok(LinkedTransfer {
             id: own_ids.derive_linked_id(original_id, self.totals.transaction_count),

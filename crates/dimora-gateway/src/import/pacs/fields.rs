@@ -9,7 +9,7 @@ use super::details::DetailsCollector;
 use super::schema::{Block, InputKind, Rule, find_customer_party, get_rule};
 use super::xml_events::{XmlEvent, XmlEventReader};
 use crate::import::date_text::parse_date;
-use crate::import::dates::{DateKind, TimeRange};
+use crate::import::dates::{DateKind, MAX_ZONE_LEAD, TimeRange};
 use crate::import::error::{ImportError, Problem, name_field};
 
 const MAX_FIELD_BYTES: usize = 1024;
@@ -75,6 +75,30 @@ impl Fields {
             "" => Ok(None),
             text => name_field(path, TimeRange::parse(text, kind, now)).map(Some),
         }
+    }
+
+    /// East of UTC a day begins early. So the sender's date can be tomorrow in UTC, if its payment is
+    /// instant, or if the `CreDtTm` of `group_header` has that day and a UTC offset.
+    pub fn parse_settlement_date(
+        &self,
+        group_header: &Self,
+        is_instant: bool,
+        now: Timestamp,
+    ) -> Result<Option<TimeRange>, Problem> {
+        const PATH: &str = "IntrBkSttlmDt";
+        let result = self.parse_date(PATH, DateKind::Settlement, now);
+        let is_creation_day = || {
+            parse_date(group_header.get_text("CreDtTm"))
+                .is_ok_and(|it| it.offset.is_some() && Some(it.date) == self.parse_day(PATH))
+        };
+        if result.is_err() && (is_instant || is_creation_day()) {
+            return self.parse_date(
+                PATH,
+                DateKind::Settlement,
+                now.saturating_add(MAX_ZONE_LEAD),
+            );
+        }
+        result
     }
 
     /// Returns the day of a date or a time as it is written, whatever its UTC offset.
@@ -215,4 +239,52 @@ pub fn read_fields(
         }
     }
     Ok(fields)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::import::ImportOptions;
+    use crate::import::pacs::{InputKind, read_pacs};
+    use crate::import::transaction::Transaction;
+    use crate::time::parse_time;
+
+    /// Reads a payment at 00:30 on 11 January in Paris.
+    fn is_payable(creation_time: &str, settlement_date: &str, payment_type: &str) -> bool {
+        let xml = format!(
+            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><FIToFICstmrCdtTrf>\
+             <GrpHdr><MsgId>M1</MsgId><CreDtTm>{creation_time}</CreDtTm></GrpHdr><CdtTrfTxInf>\
+             <PmtId><EndToEndId>E1</EndToEndId></PmtId>{payment_type}\
+             <IntrBkSttlmAmt Ccy='EUR'>1</IntrBkSttlmAmt><IntrBkSttlmDt>{settlement_date}</IntrBkSttlmDt>\
+             <CdtrAgt><FinInstnId><BICFI>DIMOZZ02</BICFI></FinInstnId></CdtrAgt>\
+             </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>"
+        );
+        let now = parse_time("2027-01-10T23:30:00Z").unwrap();
+        let mut is_payable = false;
+        let accept = |transaction| {
+            is_payable = matches!(transaction, Transaction::Payment(_));
+            Ok(())
+        };
+        let options = ImportOptions::default();
+        read_pacs(xml.as_bytes(), &options, InputKind::Message, now, accept).unwrap();
+        is_payable
+    }
+
+    #[test]
+    fn settlement_date_may_be_today_in_the_zone_of_the_sender() {
+        let instant = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>";
+        for (creation_time, settlement_date, payment_type, expected) in [
+            ("2027-01-11T00:30:00+01:00", "2027-01-11", "", true),
+            ("2027-01-11T00:30:00+01:00", "2027-01-12", "", false),
+            ("2027-01-11T00:30:00", "2027-01-11", "", false),
+            ("2027-01-10T23:30:00Z", "2027-01-11", "", false),
+            ("2027-01-10T23:30:00Z", "2027-01-11", instant, true),
+            ("2027-01-10T23:30:00Z", "2027-01-12", instant, false),
+        ] {
+            let actual = is_payable(creation_time, settlement_date, payment_type);
+            assert_eq!(
+                actual, expected,
+                "{creation_time} {settlement_date} {payment_type}"
+            );
+        }
+    }
 }

@@ -50,7 +50,8 @@ impl<'a> Message<'a> {
             return name_field("MsgId", Err(Problem::Missing));
         }
         let creation_time = header.parse_date("CreDtTm", DateKind::Creation, now)?;
-        let settlement_date = header.parse_date("IntrBkSttlmDt", DateKind::Settlement, now)?;
+        let is_instant = header.is_instant || application_header.is_instant;
+        let settlement_date = header.parse_settlement_date(&header, is_instant, now)?;
         let dates =
             TimeRange::find_earliest([application_header.dates, creation_time, settlement_date]);
         Ok(Self {
@@ -128,7 +129,9 @@ impl<'a> Message<'a> {
             transaction: fields,
         };
         let (payee, checks) = blocks.find_parties()?;
-        let date = fields.parse_date("IntrBkSttlmDt", DateKind::Settlement, self.now)?;
+        let is_instant =
+            fields.is_instant || self.header.is_instant || self.application_header.is_instant;
+        let date = fields.parse_settlement_date(&self.header, is_instant, self.now)?;
         let settlement_day = fields.parse_day("IntrBkSttlmDt").or(self.settlement_day);
         if !original.has_uetr {
             original.content = self.describe_content(&original, settlement_day, fields, &reference);
@@ -153,8 +156,6 @@ impl<'a> Message<'a> {
             },
             original,
         };
-        let is_instant =
-            fields.is_instant || self.header.is_instant || self.application_header.is_instant;
         Ok(Payment {
             instruction,
             checks,

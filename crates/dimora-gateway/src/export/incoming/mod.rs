@@ -3,17 +3,18 @@
 //! Invariant: a message is a function of its entry, so a replay of the feed repeats it exactly. Another
 //! bank wrote the details, and the message is valid whatever they are.
 
+mod exception;
+mod payment;
+
 use dimora_client::TransferOutcome;
-use dimora_types::{AccountEntry, Bank, Direction, EntryKind, Return, TransferKey, hash_value};
+use dimora_types::{AccountEntry, Bank, Direction, EntryKind, TransferKey, hash_value};
 
 use super::details_writer::DetailsWriter;
 use super::statement::{add_account, add_entry};
-use super::transaction_details::derive_clearing_reference;
 use super::transaction_status::{
-    MAX_INFORMATION_CHARACTERS, STATUS_REPORT_NAME, STATUS_REPORT_ROOT, TransactionStatus,
-    add_transaction_status,
+    STATUS_REPORT_NAME, STATUS_REPORT_ROOT, TransactionStatus, add_transaction_status,
 };
-use super::xml::{Layout, XmlBuilder, format_compact_digest, format_compact_id};
+use super::xml::{Layout, XmlBuilder, format_compact_digest};
 use crate::details::{CustomerDetails, Element, Group};
 use crate::import::OriginalIds;
 use crate::message_id::format_message_id;
@@ -22,11 +23,6 @@ use crate::resolved_entry::ResolvedEntry;
 use crate::time::format_time;
 
 const DATE_LENGTH: usize = "2027-01-31".len();
-const PREVIOUS_AGENTS: &str = "PrvsInstgAgt1 PrvsInstgAgt1Acct PrvsInstgAgt2 PrvsInstgAgt2Acct \
-    PrvsInstgAgt3 PrvsInstgAgt3Acct";
-const INTERMEDIARY_AGENTS: &str =
-    "IntrmyAgt1 IntrmyAgt1Acct IntrmyAgt2 IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct";
-const ORIGINAL_IDS: &str = "OrgnlInstrId OrgnlEndToEndId OrgnlTxId";
 
 pub struct IncomingMessage {
     /// Such as `pacs.008`.
@@ -210,167 +206,6 @@ impl<'a> Source<'a> {
             message_type,
             document: writer.into_document(self.details),
         }
-    }
-
-    /// Returns a pacs.008 or a pacs.009.
-    fn build_payment(&self) -> IncomingMessage {
-        let (entry, is_customer_payment) = (self.entry, self.is_customer_payment());
-        let (message_type, root) = match is_customer_payment {
-            true => ("pacs.008", "FIToFICstmrCdtTrf"),
-            false => ("pacs.009", "FICdtTrf"),
-        };
-        let mut writer = self.start_transfer(self.get_payment_name(), root, "CdtTrfTxInf");
-        let payment_ids = writer.take_child("PmtId");
-        let get_id = |name| get_child_text(payment_ids, name);
-        writer.xml.add_element("PmtId", |xml| {
-            xml.add_text("InstrId", get_id("InstrId").unwrap_or_default());
-            xml.add_text("EndToEndId", get_id("EndToEndId").unwrap_or("NOTPROVIDED"));
-            xml.add_text("TxId", get_id("TxId").unwrap_or_default());
-            xml.add_uetr("UETR", entry.id);
-            xml.add_text("ClrSysRef", &derive_clearing_reference(entry));
-        });
-        if entry.kind == EntryKind::Reservation {
-            writer.xml.add_text("PmtTpInf/LclInstrm/Cd", "INST");
-        }
-        self.add_settlement(&mut writer.xml, "IntrBkSttlmAmt");
-        if is_customer_payment {
-            writer.write_children("InstdAmt XchgRate");
-            if !writer.write_children("ChrgBr") {
-                writer.xml.add_text("ChrgBr", "SLEV");
-            }
-            writer.write_children("ChrgsInf");
-        }
-        writer.write_children(PREVIOUS_AGENTS);
-        self.add_agents(&mut writer.xml);
-        writer.write_children(INTERMEDIARY_AGENTS);
-        if is_customer_payment {
-            self.write_customers(&mut writer);
-        } else {
-            writer.write_agent("Dbtr", self.counterparty);
-            writer.write_children("DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct");
-            writer.write_agent("Cdtr", self.owner);
-            writer.write_children("CdtrAcct Purp");
-        }
-        // pacs.009 has no structured remittance information.
-        let is_structured =
-            (writer.find_child("RmtInf")).is_some_and(|it| it.get_child("Strd").is_some());
-        let has_remittance =
-            (is_customer_payment || !is_structured) && writer.write_children("RmtInf");
-        if !has_remittance && get_id("EndToEndId") != Some(entry.reference.as_str()) {
-            writer
-                .xml
-                .add_text("RmtInf/Ustrd", entry.reference.as_str());
-        }
-        writer.write_children("UndrlygCstmrCdtTrf");
-        writer.xml.close_element();
-        self.finish_message(message_type, writer)
-    }
-
-    fn write_customers(&self, writer: &mut DetailsWriter<'_>) {
-        let write_party = |writer: &mut DetailsWriter<'_>, name| {
-            if !writer.write_children(name) {
-                writer.xml.add_element(name, |_| {});
-            }
-        };
-        writer.write_children("UltmtDbtr InitgPty");
-        write_party(writer, "Dbtr");
-        writer.write_children("DbtrAcct");
-        writer.write_agent("DbtrAgt", self.counterparty);
-        writer.write_children("DbtrAgtAcct");
-        writer.write_agent("CdtrAgt", self.owner);
-        writer.write_children("CdtrAgtAcct");
-        write_party(writer, "Cdtr");
-        writer.write_children("CdtrAcct UltmtCdtr InstrForCdtrAgt");
-        (writer.xml).add_text("InstrForNxtAgt/InstrInf", self.get_details_error());
-        writer.write_children("Purp RgltryRptg Tax RltdRmtInf");
-    }
-
-    /// Returns a pacs.004.
-    fn build_return(&self, return_of: Return) -> IncomingMessage {
-        let mut writer = self.start_transfer("pacs.004.001.09", "PmtRtr", "TxInf");
-        writer.write_children("RtrId");
-        writer.write_children(ORIGINAL_IDS);
-        writer.xml.add_uetr("OrgnlUETR", return_of.original_id);
-        (writer.xml).add_text("OrgnlClrSysRef", &format_compact_id(return_of.original_id));
-        writer.write_children("OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
-        self.add_settlement(&mut writer.xml, "RtrdIntrBkSttlmAmt");
-        writer.write_children("RtrdInstdAmt XchgRate CompstnAmt ChrgBr ChrgsInf");
-        (writer.xml).add_text("ClrSysRef", &derive_clearing_reference(self.entry));
-        self.add_agents(&mut writer.xml);
-        writer.write_children("RtrChain");
-        self.write_reason(&mut writer, "RtrRsnInf", return_of);
-        writer.write_children("OrgnlTxRef");
-        writer.xml.close_element();
-        self.finish_message("pacs.004", writer)
-    }
-
-    fn write_reason(&self, writer: &mut DetailsWriter<'_>, name: &'static str, return_of: Return) {
-        if writer.write_children(name) {
-            return;
-        }
-        writer.xml.add_element(name, |xml| {
-            xml.add_text("Rsn/Cd", return_of.reason.as_str());
-            xml.add_text("AddtlInf", self.get_details_error());
-            let reference: Vec<_> = self.entry.reference.as_str().chars().collect();
-            for line in reference.chunks(MAX_INFORMATION_CHARACTERS) {
-                xml.add_text("AddtlInf", &String::from_iter(line));
-            }
-        });
-    }
-
-    /// Returns a camt.056, or a camt.029 if the details have a cancellation status.
-    fn build_notice(&self, return_of: Return) -> IncomingMessage {
-        let original_id = return_of.original_id;
-        let status = get_text(self.valid_root.get("TxCxlSts"));
-        let (message_type, mut xml) = match status {
-            Some(_) => (
-                "camt.029",
-                start_document("camt.029.001.10", "RsltnOfInvstgtn"),
-            ),
-            None => (
-                "camt.056",
-                start_document("camt.056.001.09", "FIToFIPmtCxlReq"),
-            ),
-        };
-        xml.add_element("Assgnmt", |xml| {
-            xml.add_text("Id", &self.format_message_id());
-            xml.add_agent("Assgnr/Agt", self.counterparty);
-            xml.add_agent("Assgne/Agt", self.owner);
-            xml.add_text("CreDtTm", &format_time(self.entry.time));
-        });
-        let mut writer = DetailsWriter::new(xml, self.valid_root);
-        if let Some(status) = status {
-            let confirmation = if status == "ACCR" { "CNCL" } else { status };
-            writer.xml.add_text("Sts/Conf", confirmation);
-            writer.xml.open_element("CxlDtls");
-            writer.xml.open_element("TxInfAndSts");
-            writer.write_children("CxlStsId RslvdCase");
-            writer.write_children(ORIGINAL_IDS);
-            (writer.xml).add_text("OrgnlClrSysRef", &format_compact_id(original_id));
-            writer.xml.add_uetr("OrgnlUETR", original_id);
-            writer.write_children("TxCxlSts CxlStsRsnInf OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
-        } else {
-            writer.xml.open_element("Undrlyg");
-            writer.xml.open_element("TxInf");
-            writer.write_children("CxlId Case");
-            let key = TransferKey {
-                payer: self.counterparty.id,
-                id: original_id,
-            };
-            let original_name = get_text(writer.take_child("OrgnlMsgNmId"));
-            writer.xml.add_element("OrgnlGrpInf", |xml| {
-                xml.add_text("OrgnlMsgId", &format_message_id(key));
-                xml.add_text("OrgnlMsgNmId", original_name.unwrap_or("NOTPROVIDED"));
-            });
-            writer.write_children(ORIGINAL_IDS);
-            writer.xml.add_uetr("OrgnlUETR", original_id);
-            writer.write_children("OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
-            self.write_reason(&mut writer, "CxlRsnInf", return_of);
-        }
-        writer.write_children("OrgnlTxRef");
-        writer.xml.close_element();
-        writer.xml.close_element();
-        self.finish_message(message_type, writer)
     }
 
     /// Returns the pacs.002 with the outcome of a two-phase transfer.
