@@ -30,3 +30,14 @@ An id is unique only per payer, and a gateway stores nothing. So the `MsgId` of 
 ## Validation
 
 The emitted messages of the tests validate against the official schemas with xmllint when `ISO20022_SCHEMA_DIRECTORY` is set. The schemas are not in the repository, so CI does not check that.
+
+## Found by a test from the guide
+
+A tester ran 1,965 payments, 1,812 returns and 186 recalls under 31 kills of gateways and 15 of nodes, and each ended exactly once. Four wrong results came from other inputs.
+
+| find | cause | fix |
+|---|---|---|
+| a pacs.009 for a third bank arrived as the payee's own money | only a cover payment had details | every pacs.009 has them, so it needs the payee's details key too |
+| an acknowledgement of a recall settled the pending payment | `OrgnlUETR` was used whatever `OrgnlMsgNmId` said | such a message is refused. Resolving it would need a second meaning for each identifier, and a resend already gives the status |
+| the expiry of an incoming payment read as the rejection of the bank's own, if their UETRs were equal | an id is unique only per payer | that pacs.002 has the delivered `ClrSysRef`, the payer, and no UETR |
+| two returns to two banks conflicted | the same | the derived id covers the receiver |

@@ -19,7 +19,7 @@ const DUPLICATE_MESSAGE: &str = "this id was submitted before, and this submissi
 
 pub struct TransactionStatus {
     /// `None` if the transaction has no valid id.
-    id: Option<TransferId>,
+    pub(super) id: Option<TransferId>,
     code: &'static str,
     /// Each is an ISO 20022 reason code, and its lines of additional information.
     reasons: Vec<(String, Vec<String>)>,
@@ -84,31 +84,40 @@ pub(super) fn add_transaction_status(
     status: &TransactionStatus,
 ) {
     xml.add_element("TxInfAndSts", |xml| {
-        if !original.message_id.is_empty() && !original.message_name.is_empty() {
-            xml.add_element("OrgnlGrpInf", |xml| {
-                xml.add_original_id("OrgnlMsgId", &original.message_id);
-                xml.add_original_id("OrgnlMsgNmId", &original.message_name);
-            });
-        }
-        xml.add_original_id("OrgnlInstrId", &original.instruction_id);
-        xml.add_original_id("OrgnlEndToEndId", &original.end_to_end_id);
-        xml.add_original_id("OrgnlTxId", &original.transaction_id);
-        if let Some(id) = status.id.filter(|_| original.has_uetr) {
-            xml.add_uetr("OrgnlUETR", id);
-        }
-        xml.add_text("TxSts", status.code);
-        for (code, lines) in &status.reasons {
-            xml.add_element("StsRsnInf", |xml| {
-                xml.add_text("Rsn/Cd", code);
-                for line in lines {
-                    xml.add_limited_text("AddtlInf", line, MAX_INFORMATION_CHARACTERS);
-                }
-            });
-        }
-        if let Some(id) = status.id {
-            xml.add_text("ClrSysRef", &format_compact_id(id));
-        }
+        add_status_elements(xml, original, status)
     });
+}
+
+/// Adds the children of `TxInfAndSts` up to `ClrSysRef`.
+pub(super) fn add_status_elements(
+    xml: &mut XmlBuilder,
+    original: &OriginalIds,
+    status: &TransactionStatus,
+) {
+    if !original.message_id.is_empty() && !original.message_name.is_empty() {
+        xml.add_element("OrgnlGrpInf", |xml| {
+            xml.add_original_id("OrgnlMsgId", &original.message_id);
+            xml.add_original_id("OrgnlMsgNmId", &original.message_name);
+        });
+    }
+    xml.add_original_id("OrgnlInstrId", &original.instruction_id);
+    xml.add_original_id("OrgnlEndToEndId", &original.end_to_end_id);
+    xml.add_original_id("OrgnlTxId", &original.transaction_id);
+    if let Some(id) = status.id.filter(|_| original.has_uetr) {
+        xml.add_uetr("OrgnlUETR", id);
+    }
+    xml.add_text("TxSts", status.code);
+    for (code, lines) in &status.reasons {
+        xml.add_element("StsRsnInf", |xml| {
+            xml.add_text("Rsn/Cd", code);
+            for line in lines {
+                xml.add_limited_text("AddtlInf", line, MAX_INFORMATION_CHARACTERS);
+            }
+        });
+    }
+    if let Some(id) = status.id {
+        xml.add_text("ClrSysRef", &format_compact_id(id));
+    }
 }
 
 /// Returns the pacs.002 that answers a message. It omits an identifier that the schema forbids,

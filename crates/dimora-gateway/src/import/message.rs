@@ -323,7 +323,7 @@ impl Planner {
             ExceptionAction::Send(linked) => linked,
         };
         let is_return = exception.kind == ExceptionKind::Return;
-        let mut transfer = self.build_empty_transfer(linked.id, bank);
+        let mut transfer = self.build_empty_transfer(linked.derive_transfer_id(bank), bank);
         transfer.return_of = Some(Return {
             original_id,
             reason: linked.reason,

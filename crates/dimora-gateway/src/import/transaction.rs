@@ -1,6 +1,7 @@
 //! The transactions that a reader finds in ISO 20022 XML, before any bank is looked up.
 
 use dimora_types::{BankId, Decision, Label, Money, ReasonCode, Timestamp, TransferId};
+use uuid::Uuid;
 
 use super::agent_check::AgentCheck;
 use super::dates::TimeRange;
@@ -85,10 +86,19 @@ pub enum ExceptionAction {
 
 /// A return, or the notice that carries a recall or its answer.
 pub struct LinkedTransfer {
+    /// See [`Self::derive_transfer_id`].
     pub id: TransferId,
     /// The returned amount. For a notice, the original's amount if the message has it.
     pub money: Option<Money>,
     pub reason: ReasonCode,
     pub dates: Option<TimeRange>,
     pub details: String,
+}
+
+impl LinkedTransfer {
+    /// Two banks can pay under one id, so the id that is sent depends on the receiver too.
+    pub fn derive_transfer_id(&self, receiver: BankId) -> TransferId {
+        let namespace = Uuid::from_bytes(self.id.0);
+        Uuid::new_v5(&namespace, receiver.0.to_string().as_bytes()).into()
+    }
 }

@@ -44,14 +44,15 @@ fn details_over_the_limit_are_refused_and_not_cut() {
 }
 
 #[test]
-fn pacs009_has_details_only_if_it_covers_a_customer_payment() {
+fn pacs009_has_details_whether_or_not_it_covers_a_customer_payment() {
     let read_details = |elements| {
         let message = build_message(elements).replace("FIToFICstmrCdtTrf", "FICdtTrf");
         import_file(message.replace("pacs.008", "pacs.009"))
             .remove(0)
             .details
     };
-    assert_eq!(read_details(""), None);
+    let account = "<CdtrAcct><Id><IBAN>DE89</IBAN></Id></CdtrAcct>";
+    assert!(read_details(account).unwrap().contains("DE89"));
     let cover = "<UndrlygCstmrCdtTrf><Cdtr><Nm>Ann</Nm></Cdtr></UndrlygCstmrCdtTrf>";
     assert!(read_details(cover).unwrap().contains("Ann"));
 }

@@ -326,3 +326,86 @@ fn every_other_credit_is_a_valid_message_that_loses_no_detail() {
     );
     assert_eq!(payee.watch_messages("?cursor=now&wait_s=1").count(), 0);
 }
+
+#[test]
+fn pacs009_delivers_its_debtor_creditor_and_identifiers() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let agents = [
+        ("InstgAgt", PAYER),
+        ("Dbtr", "INGBROBU"),
+        ("CdtrAgt", PAYEE),
+        ("Cdtr", "RZBRROBU"),
+    ];
+    let transaction = format!(
+        "<CdtTrfTxInf><PmtId><EndToEndId>FX-77</EndToEndId></PmtId><IntrBkSttlmAmt Ccy='EUR'>5</IntrBkSttlmAmt>\
+         {}<CdtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></CdtrAcct></CdtTrfTxInf>",
+        agents.map(|(name, bank)| build_agent(name, bank)).concat()
+    );
+    let message = build_pacs("pacs.009.001.08", "FICdtTrf", &transaction);
+    assert_eq!(payer.send_transaction(&message), "ACSC");
+    let (delivered, _) = payee.watch_messages("").next().unwrap();
+    assert_eq!(delivered.get_name(), "pacs.009.001.08");
+    assert_eq!(delivered.get_text("EndToEndId"), "FX-77");
+    assert_eq!(delivered.get_text("IBAN"), "DE89370400440532013000");
+    assert!(delivered.get_text("Dbtr").contains("INGBROBU"));
+    assert!(delivered.get_text("Cdtr").contains("RZBRROBU"));
+}
+
+#[test]
+fn message_about_a_recall_or_a_return_neither_decides_nor_reads_the_payment() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let payment = build_pacs008(&build_payment(1, PAYEE, INSTANT));
+    assert_eq!(payer.send_transaction(&payment), "ACSP");
+    for name in ["camt.056.001.09", "pacs.004.001.09"] {
+        let original = format!(
+            "<OrgnlGrpInf><OrgnlMsgId>X</OrgnlMsgId><OrgnlMsgNmId>{name}</OrgnlMsgNmId></OrgnlGrpInf>{}",
+            format_uetr(1)
+        );
+        let decision = build_decision(&original, "ACCP", &build_agent("InstdAgt", PAYER));
+        for (gateway, message) in [
+            (&payee, decision),
+            (&payer, build_status_request(&original)),
+        ] {
+            let refusal = gateway.post_message("", &message, 400);
+            assert!(refusal.get_text("RsnDesc").contains("must be a payment"));
+        }
+    }
+    assert_eq!(payer.send_transaction(&payment), "ACSP DUPL");
+}
+
+#[test]
+fn payments_of_two_banks_under_one_uetr_stay_apart() {
+    let fixture = Fixture::start_cluster(4);
+    let [first, second] = start_gateways(&fixture);
+    let build_instant = |payee| build_pacs008(&build_payment(1, payee, INSTANT));
+    let own_report = first.post_message("", &build_instant(PAYEE), 200);
+    assert_eq!(second.send_transaction(&build_instant(PAYER)), "ACSP");
+    let mut feed = first.watch_messages("");
+    let (delivered, _) = feed.next().unwrap();
+    let rejection = build_decision(&build_original_group(&delivered), "RJCT", "");
+    assert!(first.send_transaction(&rejection).starts_with("RJCT"));
+    let (status, _) = feed.next().unwrap();
+    assert_eq!(
+        status.get_text("ClrSysRef"),
+        delivered.get_text("ClrSysRef")
+    );
+    assert_ne!(
+        status.get_text("ClrSysRef"),
+        own_report.get_text("ClrSysRef")
+    );
+    assert!(status.list_texts("OrgnlUETR").is_empty());
+    assert!(status.get_text("DbtrAgt").contains(PAYEE));
+
+    let third = Gateway::start(&fixture, 3);
+    for (gateway, bic) in [(&first, PAYER), (&third, "DIMOZZ03")] {
+        let payment = build_pacs008(&build_payment(2, PAYEE, ""));
+        assert_eq!(gateway.send_transaction(&payment), "ACSC");
+        let original = format_uetr(2) + &build_agent("InstdAgt", bic);
+        assert_eq!(
+            second.send_transaction(&build_return("R1", &original, "10")),
+            "ACSC"
+        );
+    }
+}

@@ -11,8 +11,9 @@ use dimora_types::{AccountEntry, Bank, Direction, EntryKind, TransferKey, hash_v
 
 use super::details_writer::DetailsWriter;
 use super::statement::{add_account, add_entry};
+use super::transaction_details::derive_clearing_reference;
 use super::transaction_status::{
-    STATUS_REPORT_NAME, STATUS_REPORT_ROOT, TransactionStatus, add_transaction_status,
+    STATUS_REPORT_NAME, STATUS_REPORT_ROOT, TransactionStatus, add_status_elements,
 };
 use super::xml::{Layout, XmlBuilder, format_compact_digest};
 use crate::details::{CustomerDetails, Element, Group};
@@ -127,7 +128,7 @@ impl<'a> Source<'a> {
         })
     }
 
-    /// A transfer without details, and a cover payment, is one between banks.
+    /// A transfer without details, or with an agent as its debtor or creditor, is one between banks.
     fn is_customer_payment(&self) -> bool {
         let has_child = |name| self.valid_root.get(name);
         let is_agent =
@@ -233,11 +234,26 @@ impl<'a> Source<'a> {
         let message_id = derive_entry_message_id("pacs.002", self.entry, self.owner);
         xml.add_group_header(&message_id, self.entry.time);
         let report = TransferReport::from_outcome(self.entry.id, outcome);
-        add_transaction_status(
-            &mut xml,
-            &original,
-            &TransactionStatus::from_report(&report),
-        );
+        let mut status = TransactionStatus::from_report(&report);
+        xml.add_element("TxInfAndSts", |xml| {
+            let (payer, payee) = match self.entry.direction {
+                Direction::Debit => {
+                    add_status_elements(xml, &original, &status);
+                    (self.owner, self.counterparty)
+                }
+                Direction::Credit => {
+                    // The payer chose the id, and it may be that of a payment of the owner.
+                    status.id = None;
+                    add_status_elements(xml, &original, &status);
+                    xml.add_text("ClrSysRef", &derive_clearing_reference(self.entry));
+                    (self.counterparty, self.owner)
+                }
+            };
+            xml.add_element("OrgnlTxRef", |xml| {
+                xml.add_agent("DbtrAgt", payer);
+                xml.add_agent("CdtrAgt", payee);
+            });
+        });
         IncomingMessage {
             message_type: "pacs.002",
             document: xml.into_document(),

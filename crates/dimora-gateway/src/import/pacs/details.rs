@@ -32,8 +32,6 @@ pub struct DetailsCollector {
     groups: Vec<Group>,
     /// A lower bound of the JSON's length, which bounds memory.
     byte_count: usize,
-    /// True if the transaction covers a customer payment.
-    pub is_cover: bool,
 }
 
 impl DetailsCollector {
@@ -44,7 +42,6 @@ impl DetailsCollector {
             .unwrap_or(path)
             .split('/')
             .next();
-        self.is_cover |= name == Some("UndrlygCstmrCdtTrf");
         if self.byte_count > MAX_DETAILS_BYTES
             || name.is_some_and(|name| SETTLEMENT_NAMES.contains(&name))
         {

@@ -131,6 +131,16 @@ impl ExceptionMessage<'_> {
         fields: &Fields,
         original: &OriginalIds,
     ) -> Result<(TransferId, Option<BankId>), Problem> {
+        // Such a message has the UETR of a payment, whose status and decision are not its own.
+        let is_named = |kind: &ExceptionKind| {
+            (kind.message_type()).eq_ignore_ascii_case(original.get_message_type())
+        };
+        if ExceptionKind::ALL.iter().any(is_named) {
+            let code = original.message_name.clone();
+            let reason = "the original must be a payment. A return, a recall or an answer needs no \
+                          acknowledgement, and sending it again gives its status";
+            return name_field("OrgnlMsgNmId", Err(Problem::RefusedCode { code, reason }));
+        }
         let uetr = match fields.get_text("OrgnlUETR") {
             "" => None,
             text => {

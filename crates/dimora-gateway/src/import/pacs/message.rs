@@ -137,8 +137,6 @@ impl<'a> Message<'a> {
             original.content = self.describe_content(&original, settlement_day, fields, &reference);
         }
         let customers = join_customer_values(fields.iter_customer_values());
-        // Any other pacs.009 is a payment between banks.
-        let has_customers = original.get_message_type() == "pacs.008" || details.is_cover;
         let instruction = Instruction {
             position,
             id,
@@ -149,11 +147,7 @@ impl<'a> Message<'a> {
             reference,
             dates: TimeRange::find_earliest([self.dates, date]),
             customer_digest: Some(compute_repeat_digest(id, &customers, settlement_day)),
-            details: if has_customers {
-                details.into_json()?
-            } else {
-                None
-            },
+            details: details.into_json()?,
             original,
         };
         Ok(Payment {
