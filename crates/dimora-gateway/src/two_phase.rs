@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_client::{Client, OutcomeSubscription, OutcomeWatch, TransferOutcome};
+use dimora_client::{Client, ClientError, OutcomeSubscription, OutcomeWatch, TransferOutcome};
 use dimora_types::{Height, ReasonCode, RejectReason, Timestamp, Transfer, TransferKey};
 use tokio::time::{Instant, timeout_at};
 
@@ -34,13 +34,14 @@ impl OutcomeWait {
 }
 
 /// Returns the payee's reason for a transfer whose result code is `reason`, since a result lacks it.
-/// After a failed read the caller reports the general code.
 pub async fn read_payee_reason(
     client: &Client,
     key: TransferKey,
     reason: Option<&str>,
-) -> Option<ReasonCode> {
-    reason.filter(|it| *it == RejectReason::RejectedByPayee.as_str())?;
-    let record = client.get_transfer(key).await.ok()?.value?;
-    record.extension.payee_reason
+) -> Result<Option<ReasonCode>, ClientError> {
+    if reason != Some(RejectReason::RejectedByPayee.as_str()) {
+        return Ok(None);
+    }
+    let record = client.get_transfer(key).await?.value;
+    Ok(record.and_then(|it| it.extension.payee_reason))
 }

@@ -93,6 +93,12 @@ impl DetailsKeyring {
         }
     }
 
+    /// Makes an ordered read, and fails if the secret file lacks the bank's current key.
+    pub async fn verify_key(&self) -> Result<(), ClientError> {
+        let key = self.read_own_key().await?;
+        key.map_or(Ok(()), |key| self.adopt_key(key).map(drop))
+    }
+
     /// Adds the bank's next key to the secret file, so that the file can be copied to its other
     /// processes before [`Self::register_key`]. A repeated call returns the same key.
     ///

@@ -68,8 +68,13 @@ impl Gateway {
                 outcome.result.is_duplicate = report.is_duplicate;
                 *report = TransferReport::from_outcome(key.id, &outcome);
             }
-        } else if let Some(code) = read_payee_reason(self.client(), key, report.reason).await {
-            report.iso_reason = Some(code.to_string().into());
+        } else {
+            match read_payee_reason(self.client(), key, report.reason).await {
+                Ok(Some(code)) => report.iso_reason = Some(code.to_string().into()),
+                Ok(None) => {}
+                // The general code would say that the payee gave no reason.
+                Err(_) => report.iso_reason = None,
+            }
         }
     }
 

@@ -117,7 +117,7 @@ fn build_registry(gateway: &Gateway, is_ready: bool) -> Registry {
 pub async fn get_metrics(State(gateway): SharedGateway) -> impl IntoResponse {
     let is_ready = gateway
         .readiness
-        .check_client(gateway.client())
+        .check_keyring(gateway.banks.keyring())
         .await
         .is_ok();
     let mut text = String::new();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use dimora_client::{Client, ClientError};
+use dimora_client::{ClientError, DetailsKeyring};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -23,7 +23,7 @@ pub struct Readiness(Arc<Mutex<Option<(Instant, CheckResult)>>>);
 type CheckResult = Result<(), ClientError>;
 
 impl Readiness {
-    pub async fn check_client(&self, client: &Client) -> CheckResult {
+    pub async fn check_keyring(&self, keyring: &DetailsKeyring) -> CheckResult {
         let mut last_check = self.0.clone().lock_owned().await;
         if let Some((checked_at, result)) = &*last_check
             && checked_at.elapsed() < MIN_CHECK_INTERVAL
@@ -31,15 +31,14 @@ impl Readiness {
             return result.clone();
         }
         // The task stores the result although the caller disconnects, so the interval always holds.
-        let client = client.clone();
+        let keyring = keyring.clone();
         let task = tokio::spawn(async move {
             // An ordered read needs the signer, a current key and a quorum, as a payment does.
-            let answer = timeout(CHECK_TIMEOUT, client.get_accounts()).await;
-            let answer = answer.unwrap_or(Err(ClientError::Timeout {
+            let answer = timeout(CHECK_TIMEOUT, keyring.verify_key()).await;
+            let result = answer.unwrap_or(Err(ClientError::Timeout {
                 timeout: CHECK_TIMEOUT,
                 failures: Default::default(),
             }));
-            let result = answer.map(drop);
             let was_ready = last_check.as_ref().is_none_or(|(_, result)| result.is_ok());
             if let (true, Err(error)) = (was_ready, &result) {
                 tracing::warn!(%error, "the gateway is not ready");
@@ -60,13 +59,17 @@ pub async fn check_health() -> &'static str {
 /// Check that a payment could settle now
 #[utoipa::path(get, path = "/ready", security(()), responses(
     (status = 200, description = "`ready`", body = String),
-    (status = 503, description = "There is no quorum, the key has been replaced, or the signer fails", body = ApiError),
+    (status = 503, description = "There is no quorum, the key has been replaced, the signer fails, or the details secret is outdated", body = ApiError),
 ))]
 pub async fn check_readiness(
     State(gateway): SharedGateway,
     headers: HeaderMap,
 ) -> Result<&'static str, ApiError> {
-    let Err(error) = gateway.readiness.check_client(gateway.client()).await else {
+    let Err(error) = gateway
+        .readiness
+        .check_keyring(gateway.banks.keyring())
+        .await
+    else {
         return Ok("ready\n");
     };
     // The cause can name nodes and files.

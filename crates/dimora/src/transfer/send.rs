@@ -130,7 +130,8 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         if let Some(decided) = call.wait_for_decision(key, result, wait).await {
             return call.finish_lookup(key, Ok(decided), output);
         }
-        call.set_payee_reason(read_payee_reason(&call.client, key, result.status.reason()).await);
+        let payee_reason = read_payee_reason(&call.client, key, result.status.reason()).await;
+        call.set_payee_reason(payee_reason.unwrap_or_default());
     }
     let precondition = match answer.as_ref().map(|answer| answer.value[0].status) {
         Ok(TransferStatus::Unknown(UnknownReason::CreatedInFuture)) => {

@@ -224,23 +224,18 @@ fn create_client_whose_request_fails(fixture: &Fixture, failing_number: usize) -
     create_client(fixture, HookedSigner { key, state })
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
-    let fixture = Fixture::start_cluster(4);
-    let mut repeat = build_transfer("A", "DIMOZZ02ROM");
-    repeat["created_at"] = json!(format_time(read_wall_clock()));
-    Gateway::start(&fixture, 1).post_json("/v1/transfers", &repeat, 200);
-    register_branch(&fixture);
+/// Starts a gateway of bank 1, and returns a function that posts a body to `path` and expects a status.
+fn serve_with_failing_second_request(
+    fixture: &Fixture,
+    path: &str,
+) -> impl Fn(&Value, u16) -> Value + use<> {
     let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
-    let url = format!(
-        "http://{}/v1/bulk-transfers",
-        listener.local_addr().unwrap()
-    );
+    let url = format!("http://{}{path}", listener.local_addr().unwrap());
     let token = Token::load_or_create(&fixture.get_path("token")).unwrap();
-    let client = create_client_whose_request_fails(&fixture, 2);
+    let client = create_client_whose_request_fails(fixture, 2);
     tokio::spawn(serve(
         listener,
-        create_keyring(&fixture, client),
+        create_keyring(fixture, client),
         ServerOptions {
             tokens: Tokens {
                 full: token,
@@ -252,14 +247,42 @@ async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
         },
         std::future::pending(),
     ));
-
     let authorization = format!("Bearer {}", fixture.read_file("token").trim());
-    let body = json!({ "transfers": [repeat, build_transfer("B", "bank-2")] });
-    for expected in [["unknown", "settled"], ["settled", "settled"]] {
+    move |body, expected_status| {
         let request = ureq::post(&url).header("authorization", &authorization);
         let request = request.config().http_status_as_error(false).proxy(None);
         let response = tokio::task::block_in_place(|| request.build().send(body.to_string()));
-        let answer: Value = serde_json::from_str(&read_body(response.unwrap(), 200)).unwrap();
+        serde_json::from_str(&read_body(response.unwrap(), expected_status)).unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_read_of_the_payees_reason_gives_no_reason_code() {
+    let fixture = Fixture::start_cluster(4);
+    let mut transfer = build_transfer("A", "bank-2");
+    transfer["is_two_phase"] = json!(true);
+    Gateway::start(&fixture, 1).post_json("/v1/transfers", &transfer, 202);
+    let rejection = json!({"payer": "bank-1", "id": "A", "decision": "reject", "reason": "AC04"});
+    Gateway::start(&fixture, 2).post_json("/v1/resolutions", &rejection, 200);
+    let post_json = serve_with_failing_second_request(&fixture, "/v1/transfers");
+    for expected in [Value::Null, json!("AC04")] {
+        let answer = post_json(&transfer, 422);
+        assert_eq!(answer["reason"], "rejected_by_payee");
+        assert_eq!(answer["iso_reason"], expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_second_request_keeps_the_outcomes_of_a_bulk_request() {
+    let fixture = Fixture::start_cluster(4);
+    let mut repeat = build_transfer("A", "DIMOZZ02ROM");
+    repeat["created_at"] = json!(format_time(read_wall_clock()));
+    Gateway::start(&fixture, 1).post_json("/v1/transfers", &repeat, 200);
+    register_branch(&fixture);
+    let post_json = serve_with_failing_second_request(&fixture, "/v1/bulk-transfers");
+    let body = json!({ "transfers": [repeat, build_transfer("B", "bank-2")] });
+    for expected in [["unknown", "settled"], ["settled", "settled"]] {
+        let answer = post_json(&body, 200);
         assert_eq!(
             [0, 1].map(|it| &answer["transfers"][it]["status"]),
             expected

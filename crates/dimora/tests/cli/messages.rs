@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::admin::execute_command;
-use crate::fixture::{Fixture, format_id};
+use crate::fixture::{Fixture, format_id, wait_until};
 use crate::gateway_fixture::Gateway;
 use crate::message_fixture::*;
 
@@ -65,9 +65,11 @@ fn each_transaction_has_its_own_final_status_and_reaches_the_payee_once() {
     assert_eq!(fixture.get_balance(2), "1000020.00");
 
     let delivered: Vec<_> = payee.watch_messages("?limit=2").collect();
+    let mut uetrs: Vec<_> = delivered.iter().map(|it| it.0.get_text("UETR")).collect();
+    uetrs.sort_unstable();
+    assert_eq!(uetrs, [1, 9].map(format_id));
     let (first, cursor) = &delivered[0];
     assert_eq!(first.get_name(), "pacs.008.001.08");
-    assert_eq!(first.get_text("UETR"), format_id(1));
     assert_eq!(first.get_text("IntrBkSttlmAmt"), "10.00");
     assert_eq!(
         first.get_text("Dbtr"),
@@ -338,7 +340,8 @@ fn pacs009_delivers_its_debtor_creditor_and_identifiers() {
         ("Cdtr", "RZBRROBU"),
     ];
     let transaction = format!(
-        "<CdtTrfTxInf><PmtId><EndToEndId>FX-77</EndToEndId></PmtId><IntrBkSttlmAmt Ccy='EUR'>5</IntrBkSttlmAmt>\
+        "<CdtTrfTxInf><PmtId><EndToEndId>FX-77</EndToEndId></PmtId><PmtTpInf><CtgyPurp><Cd>TREA</Cd></CtgyPurp></PmtTpInf>\
+         <IntrBkSttlmAmt Ccy='EUR'>5</IntrBkSttlmAmt>\
          {}<CdtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></CdtrAcct></CdtTrfTxInf>",
         agents.map(|(name, bank)| build_agent(name, bank)).concat()
     );
@@ -347,6 +350,7 @@ fn pacs009_delivers_its_debtor_creditor_and_identifiers() {
     let (delivered, _) = payee.watch_messages("").next().unwrap();
     assert_eq!(delivered.get_name(), "pacs.009.001.08");
     assert_eq!(delivered.get_text("EndToEndId"), "FX-77");
+    assert_eq!(delivered.get_text("CtgyPurp"), "<Cd>TREA</Cd>");
     assert_eq!(delivered.get_text("IBAN"), "DE89370400440532013000");
     assert!(delivered.get_text("Dbtr").contains("INGBROBU"));
     assert!(delivered.get_text("Cdtr").contains("RZBRROBU"));
@@ -408,4 +412,27 @@ fn payments_of_two_banks_under_one_uetr_stay_apart() {
             "ACSC"
         );
     }
+}
+
+#[test]
+fn gateway_is_not_ready_while_its_secret_file_lacks_the_current_key() {
+    let fixture = Fixture::start_cluster(4);
+    let copy_secret =
+        |from, to| std::fs::copy(fixture.get_path(from), fixture.get_path(to)).unwrap();
+    let gateway = Gateway::start(&fixture, 1);
+    let wait_for_status = |expected: u16| {
+        wait_until(&format!("/ready is {expected}"), || {
+            gateway.send_request("GET", "/ready", &[], "").status() == expected
+        });
+    };
+    wait_for_status(200);
+    copy_secret("banks/details-1.secret", "other.secret");
+    (fixture.run_as_bank(
+        1,
+        "account details-key --rotate --details-secret other.secret",
+    ))
+    .expect_code(0);
+    wait_for_status(503);
+    copy_secret("other.secret", "banks/details-1.secret");
+    wait_for_status(200);
 }

@@ -29,8 +29,14 @@ impl Source<'_> {
             xml.add_uetr("UETR", entry.id);
             xml.add_text("ClrSysRef", &derive_clearing_reference(entry));
         });
-        if entry.kind == EntryKind::Reservation {
-            writer.xml.add_text("PmtTpInf/LclInstrm/Cd", "INST");
+        let is_instant = entry.kind == EntryKind::Reservation;
+        if is_instant || writer.find_child("CtgyPurp").is_some() {
+            writer.xml.open_element("PmtTpInf");
+            if is_instant {
+                writer.xml.add_text("LclInstrm/Cd", "INST");
+            }
+            writer.write_children("CtgyPurp");
+            writer.xml.close_element();
         }
         self.add_settlement(&mut writer.xml, "IntrBkSttlmAmt");
         if is_customer_payment {

@@ -38,6 +38,8 @@ pub struct Fields {
     input_kind: InputKind,
     /// True if the local instrument is `INST`.
     pub is_instant: bool,
+    /// The path of `CtgyPurp/Cd` or `CtgyPurp/Prtry` below `PmtTpInf`, and its text.
+    pub category_purpose: Option<(String, String)>,
     /// The first problem in a payment of a message, which does not refuse its other payments.
     pub problem: Option<ImportError>,
 }
@@ -122,6 +124,11 @@ impl Fields {
         }
         if block.is_payment() || block == Block::ExceptionTransaction {
             self.details.add_element(path, text, currency.as_deref());
+        }
+        if let (Some(path @ ("CtgyPurp/Cd" | "CtgyPurp/Prtry")), Some(text)) =
+            (path.strip_prefix("PmtTpInf/"), text)
+        {
+            self.category_purpose = Some((path.to_owned(), text.to_owned()));
         }
         if self.input_kind == InputKind::Message
             && path.starts_with("PmtTpInf/LclInstrm/")

@@ -108,7 +108,13 @@ impl<'a> Message<'a> {
         Money { amount, currency }: Money,
         original: &OriginalIds,
     ) -> Result<Payment, Problem> {
-        let details = std::mem::take(&mut fields.details);
+        let mut details = std::mem::take(&mut fields.details);
+        let category_purpose =
+            (fields.category_purpose.as_ref()).or(self.header.category_purpose.as_ref());
+        if let Some((path, text)) = category_purpose {
+            details.add_element(path, Some(text), None);
+            details.add_element("CtgyPurp", None, None);
+        }
         let (fields, mut original) = (&fields, original.clone());
         let (path, reference) = REFERENCE_PATHS
             .into_iter()
