@@ -141,10 +141,11 @@ fn measure_workload(
     );
 }
 
-/// Each of `bank_count` banks reserves all that it may, with one expiry time.
+/// Each of `bank_count` banks reserves [`MAX_PENDING_COUNT`] transfers, with one expiry time.
 fn measure_reservations(bank_count: u32) {
     let cluster = TestCluster::new(13, 2400);
     let (mut ledger, mut parent) = (Ledger::new(&cluster.file), None);
+    let (mut capture_time, mut encode_time) = (Duration::ZERO, Duration::ZERO);
     let mut execute_block = |time, payer, transfers| {
         let request = cluster.sign_request(
             Submitter::Bank(BankId(payer)),
@@ -155,8 +156,17 @@ fn measure_reservations(bank_count: u32) {
         ledger
             .execute_block(&mut EmptyStore, &block)
             .expect("the height is next");
+        let block_time = start.elapsed();
         parent = Some(block);
-        start.elapsed()
+        if payer == bank_count {
+            let start = Instant::now();
+            let snapshot = ledger.capture_snapshot();
+            capture_time = start.elapsed();
+            let start = Instant::now();
+            black_box(encode(&snapshot.resolve()));
+            encode_time = start.elapsed();
+        }
+        block_time
     };
     let build_transfer = || {
         Transfer::new(
@@ -181,12 +191,13 @@ fn measure_reservations(bank_count: u32) {
     }
     let [before_expiry, after_expiry] = [TIME, expires_at].map(|time| {
         (0..BLOCK_COUNT)
-            .map(|_| execute_block(time, 1, vec![build_transfer()]))
+            .map(|_| execute_block(time, bank_count + 1, vec![build_transfer()]))
             .collect::<Vec<_>>()
     });
     println!(
         "{bank_count} banks with {MAX_PENDING_COUNT} reservations: {:?} per reservation; \
-         block of one transfer {:?}; longest block after their expiry {:?}",
+         block of one transfer {:?}; longest block after their expiry {:?}; \
+         a snapshot is captured in {capture_time:?} and encoded in {encode_time:?}",
         reserve_time / (bank_count * MAX_PENDING_COUNT as u32),
         before_expiry.iter().sum::<Duration>() / BLOCK_COUNT,
         after_expiry.into_iter().max().unwrap_or_default(),
