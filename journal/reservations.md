@@ -1,0 +1,42 @@
+# Reservations at 100,000 per second
+
+## The problem
+
+`scenarios/performance/two-phase.toml` reserves 100,000 transfers/s, of which one payee decides 83%. On an idle 32-core host, runs of 6 s rejected 6.5 to 8.2% as `too_many_pending`, with `execute` at 90 to 96% and a p99 of 15 to 17 s. Each checkpoint encoded all pending transfers on that thread.
+
+## Three causes
+
+**The limit of 16,384 per payer.** The largest payer sends 22,000/s, so a decision had to follow within 0.7 s.
+
+| option | fault |
+|---|---|
+| 262,144 per payer | four banks fill the shared million, and leave all others 436. It took 64 banks before |
+| a threshold that falls with the free space of the one pool | six banks do the same |
+| **a second pool for what exceeds 16,384, of which a payer may hold less than is free** | the bound on all rises from 2.1 to 3.1 million |
+
+With the third, no bank gets less than under rule version 3, whatever the others do. One bank holds at most 540,672, which is 24 s of the largest payer's load.
+
+**Execution.** Times are per reservation with its acceptance, each a request of its own, from the storage benchmark with `--resolution-delay 15` on a busy host. They are those of the serial stage.
+
+| change | µs |
+|---|---|
+| hashes on the sealing thread; a pending transfer held as its encoding | 7.0 to 7.3 |
+| a hash table for the keys, and each payer's next expiry as a lower bound that is raised only when time reaches it | 4.6 to 5.7 |
+
+In a cluster a fifth of what remained was the read of the reservation's record, which decoded a page of 95 records. A search that walks the page without decoding it now serves resends too. The end of a reservation needs only the record's tag and retention, so under rule version 4 the pending transfer holds those 17 bytes. A cache beside the state would have been empty after each restart, and a stale entry would have made a node diverge.
+
+That also closes a hole that the higher limit had widened. An expiry is not prepared, so each one read the id index on the serial thread, and one bank could let 540,000 cold ones expire. Guards and markers still need such reads, so each counts as eight expiries against a block's 2,048.
+
+**The payee's rate limit.** With both fixed, nothing was rejected and `execute` was at 49 to 54%, but the p99 was still 16 s. A decision counted as a read, at 5,000 per second and entry node. It counts as a write now. The wrong guess was that the executor's backlog had caused that wait.
+
+MEASUREMENTS
+
+## Memory and checkpoints
+
+A million open reservations with references of 32 bytes raised the storage benchmark's peak from 128 to 394 MiB, before the 17 bytes were added. Their list is in chunks of 256 that a snapshot shares, and the snapshot is streamed to its file. Two buffers of its size would have added 180 MiB (computed).
+
+A checkpoint still writes every reservation, twice. So each 200,000 of them lengthen its interval by 400,000 operations, which keeps it below 100 bytes per operation (computed). A start with a million took 4 s on a busy host.
+
+## What stands in the way
+
+A two-phase transfer takes 650 bytes of disk, against 180 for a single immediate one. The two entries that end it are stored whole, 220 bytes, because their block does not hold the transfer. A pointer to the reservation's block would break when that block is pruned first.
