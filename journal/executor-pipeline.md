@@ -16,7 +16,7 @@ No hash changed for this, under any rule version. Four things differ from the fi
 
 - **There is one path.** Every block passes all three threads, with or without a backlog. The first attempt used its thread only under a backlog, and so never lowered the load of a node that kept up.
 - **A posting is written once.** The sealer and the history read the same row. Before, the history had two queued entries of its own per transfer, so storing the postings for a second stage was pure overhead.
-- **The sealer has a copy of the books.** `execute` copies each changed book once per block, and encodes nothing. The running hashes, 300 bytes per account, have left its cache.
+- **The sealer has a copy of the books.** `execute` copies each changed book once per block, and encodes nothing. The running hashes, about 200 bytes per account, have left its cache.
 - **Sealing is a queue of steps that any thread may run.** `Ledger::state_hash` runs what is queued, so the ledger's interface stayed synchronous for the simulator, the verifiers and the tests, and no thread waits for one that may have stopped.
 
 A checkpoint is one more step in that queue. `execute` clones pointers, the sealer encodes the books at that height, and the checkpoint's thread streams the snapshot to its file in pieces of 1 MiB. A checkpoint that is due while the previous one runs no longer stops execution, until four intervals have passed.
@@ -34,7 +34,14 @@ The second build also has the changes of [reservations.md](reservations.md), and
 
 On 13 separate machines with single transfers, `execute` took 2.3 µs per transfer before. After, it took 0.85, `seal` 0.85 and `prepare` 0.35.
 
-MEASUREMENTS
+The storage benchmark runs the three stages one after the other, so it shows their sum. These are nanoseconds per transfer in three alternating runs on a shared host. The newer build also keeps the turnover, tags each fingerprint and logs the outcomes.
+
+| | 2d7b256 | all three stages | `execute` alone |
+|---|---|---|---|
+| 150 requests of 100 per block | 838, 792, 735 | 900, 692, 706 | 464, 342, 350 |
+| 5,000 requests of one | 1,241, 1,299, 1,435 | 1,151, 1,187, 1,328 | 553, 576, 655 |
+
+So the turnover's cost is won back, and the total is hardly lower: the gain is that less than half of it is serial. Small blocks were not compared, and there the copy of the books weighs most.
 
 ### Each change by itself
 
@@ -51,7 +58,7 @@ The last gain also shows in the samples of SHA-256: 690 ns per transfer before, 
 
 ## What stands in the way
 
-The limit for the serial stage is 50 to 70 ns, from a loop over decoded rows with an id table. It takes 430 to 480, which allows about 2.1 million transfers/s. The profile of requests of 100 is flat:
+The limit for the serial stage is 50 to 70 ns, from a loop over decoded rows with an id table. In the cluster it takes 430 to 480, which would allow about 2.1 million transfers/s (computed). The profile of requests of 100 is flat:
 
 | part of `execute` | ns | why it stays |
 |---|---|---|

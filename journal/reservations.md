@@ -22,18 +22,19 @@ With the third, no bank gets less than under rule version 3, whatever the others
 |---|---|
 | hashes on the sealing thread; a pending transfer held as its encoding | 7.0 to 7.3 |
 | a hash table for the keys, and each payer's next expiry as a lower bound that is raised only when time reaches it | 4.6 to 5.7 |
+| the end of a reservation reads no record (below) | 3.9 to 4.9 |
 
-In a cluster a fifth of what remained was the read of the reservation's record, which decoded a page of 95 records. A search that walks the page without decoding it now serves resends too. The end of a reservation needs only the record's tag and retention, so under rule version 4 the pending transfer holds those 17 bytes. A cache beside the state would have been empty after each restart, and a stale entry would have made a node diverge.
+Each read of a recent record decoded a page of 95 records. A search that walks the page without decoding it now serves resends too, but in a cluster the read still took a sixth of the thread's time. The end of a reservation needs only the record's tag and retention, so under rule version 4 the pending transfer holds those 17 bytes. A cache beside the state would have been empty after each restart, and a stale entry would have made a node diverge.
 
 That also closes a hole that the higher limit had widened. An expiry is not prepared, so each one read the id index on the serial thread, and one bank could let 540,000 cold ones expire. Guards and markers still need such reads, so each counts as eight expiries against a block's 2,048.
 
 **The payee's rate limit.** With both fixed, nothing was rejected and `execute` was at 49 to 54%, but the p99 was still 16 s. A decision counted as a read, at 5,000 per second and entry node. It counts as a write now. The wrong guess was that the executor's backlog had caused that wait.
 
-MEASUREMENTS
+After that change the scenario passed at 20,000/s on four shared cores, which is all that they carry.
 
 ## Memory and checkpoints
 
-A million open reservations with references of 32 bytes raised the storage benchmark's peak from 128 to 394 MiB, before the 17 bytes were added. Their list is in chunks of 256 that a snapshot shares, and the snapshot is streamed to its file. Two buffers of its size would have added 180 MiB (computed).
+A million open reservations with references of 32 bytes raised the storage benchmark's peak from 129 to 396 MiB. Capturing their snapshot takes `execute` 0.3 ms, where encoding it takes 125 ms. Their list is in chunks of 256 that a snapshot shares, and the snapshot is streamed to its file. Two buffers of its size would have added 180 MiB (computed).
 
 A checkpoint still writes every reservation, twice. So each 200,000 of them lengthen its interval by 400,000 operations, which keeps it below 100 bytes per operation (computed). A start with a million took 4 s on a busy host.
 
