@@ -171,7 +171,9 @@ pub async fn send_bulk_transfers(
         ));
     }
     let start = Instant::now();
-    let (mut transfers, answer) = send_and_report(gateway.banks.keyring(), transfers).await;
+    // Like a part of a file, a bulk call can exceed its bank's rate by itself, so it waits for room.
+    let keyring = gateway.banks.keyring().with_overload_retries();
+    let (mut transfers, answer) = send_and_report(&keyring, transfers).await;
     let ledger_time = start.elapsed();
     let add_reason = async |report: &mut TransferReport| {
         gateway
