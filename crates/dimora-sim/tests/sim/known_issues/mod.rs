@@ -10,3 +10,4 @@ mod overload;
 mod real_clients;
 mod scenario_limits;
 mod slow_clusters;
+mod slow_key_change;

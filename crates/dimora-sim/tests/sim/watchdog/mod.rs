@@ -12,6 +12,6 @@ mod resignations;
 pub mod slow_clusters;
 mod split_holders;
 mod unlinked_certificates;
-mod unshared_proposals;
+pub mod unshared_proposals;
 mod vetoes;
 mod withheld_view_changes;

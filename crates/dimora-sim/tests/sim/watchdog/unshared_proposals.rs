@@ -76,7 +76,7 @@ impl Behavior for KeepView {
 
 /// Replaces the key of the master's primary. One node executes that late, and has accepted further
 /// proposals under the former key. Returns the longest wait, and the rule under which the view ends.
-fn replace_key_of_primary(
+pub fn replace_key_of_primary(
     seed: u64,
     is_hostile: bool,
     is_slow_from_start: bool,
