@@ -43,6 +43,8 @@ pub struct SnapshotFetcher {
     phase: Phase,
     progressed_at: Duration,
     retry_at: Duration,
+    /// The peers' height when they last lacked pages of a snapshot. They may still offer that snapshot.
+    expired_below_height: Height,
     /// While files of an unfinished attempt may exist, the log's height at its end.
     leftover_height: Option<Height>,
 }
@@ -61,6 +63,7 @@ impl SnapshotFetcher {
             phase: Phase::Idle,
             progressed_at: Duration::ZERO,
             retry_at: Duration::ZERO,
+            expired_below_height: 0,
             leftover_height: Some(reader.get_last_height()),
             reader,
         }
@@ -147,6 +150,7 @@ impl SnapshotFetcher {
                     // A certificate of an earlier era may rest on keys that the disaster has exposed.
                     let base_height = committee.era().record.base_height();
                     let recent_height = report.target_height.saturating_sub(MAX_SNAPSHOT_AGE);
+                    let recent_height = recent_height.max(self.expired_below_height);
                     let min_height = recent_height.max(last_height.max(base_height) + 1);
                     fetch.request_offers(&peers, min_height, now, requests);
                 }
@@ -168,6 +172,9 @@ impl SnapshotFetcher {
             }
             Phase::Pages(_, fetch) if fetch.has_expired_generation(weak_quorum, now) => {
                 tracing::info!("the peers lack pages of the snapshot, so a later one replaces it");
+                if let Some(report) = self.trigger.get_report(now) {
+                    self.expired_below_height = report.target_height;
+                }
                 self.phase = Phase::Ledger(LedgerFetch::default());
                 self.progressed_at = now;
             }

@@ -352,8 +352,6 @@ fn snapshot_whose_pages_have_expired_is_replaced_by_a_later_one() {
     assert!(!peers.serve_fetcher(&mut fetcher, 8, &drop_pages).unwrap());
     assert!(fetcher.count_missing_bytes() > 0);
     peers.advance(80);
-    // The server drops its offer of the earlier snapshot, as for a height that has grown old.
-    peers.server = StateServer::new(peers.store.reader.clone());
     assert!(
         peers
             .serve_fetcher(&mut fetcher, 60, &pass_response)
