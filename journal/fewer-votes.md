@@ -3,7 +3,8 @@
 ## Problem
 
 At 2,500 requests/s on 13 nodes, agreement is most of a node's work, and nearly none of it depends on the load. The aim was
-to send less at the same detection times. Two small changes were kept. The longer intervals were not, because fault tests fail with them.
+to send less at the same detection times. Two small changes were kept at first. The longer intervals were removed, because fault tests failed with them,
+and [returned](#the-second-attempt) once those failures were traced.
 
 ## Kept
 
@@ -12,8 +13,7 @@ to send less at the same detection times. Two small changes were kept. The longe
 | `verify_under_current_key` hashes only if its check is not cached | not measured alone. The hash had been 56% of the core's instructions, before most calls were avoided (`core-components.md`) |
 | a batch's list of banks is made when it is decoded, and the watchdog shares it | not measured. It moves a pass over every transfer from the core to the decoding thread, and so gains only where those are two threads |
 
-The core still visits requests in four places: it hashes and lists those of its own lane when it seals them, it frees
-every batch, it indexes all lanes after a resend, and it searches blocks for its own evidence after a replacement.
+`batch-buffer.md` has what became of the core's other passes over requests.
 
 ## Longer intervals
 
@@ -53,3 +53,65 @@ bug that the present timing hides. Several limits count blocks where they mean t
 unexecuted, two windows), and should be restated before an interval changes.
 
 The last row's design is the commit "Propose every 20 ms unless a recovery waits", which the next commit removes.
+
+## The second attempt
+
+Each failing test was run with several seeds at the old and the new interval. Most failed as often at the old one: their one seed had passed by chance.
+We had guessed that limits which count blocks were the cause. None of the failures came from one, and those limits are unchanged. The four tests
+that need a number of blocks within a time run at 10 ms. A cold primary now takes twice as long to hand over, and a new test shows that it delays no bank meanwhile.
+
+| test | failing seeds | cause |
+|---|---|---|
+| `hostile_lanes_that_fill_the_disks_...` | 4 of 8 at either interval | The rate limit's burst let two lanes put 1.3 s of writes into one group commit. It passes with the later pacing of acks |
+| `node_with_slow_links_recovers_from_a_bulk_file` | none of 8 at either interval | It no longer fails, so its earlier failure is not traced |
+| `stall_without_the_later_blocks_...` | 3 of 16 | `bug-lost-block-on-a-shorter-log.md` |
+| `full_links_replace_...` | 1 of 8, and 7 of 8 with acks every 10 ms | `bug-busiest-link-queue.md` |
+| `primary_that_proves_one_tip_per_fetch_...` | 2 of 8 | The attacker built an invalid certificate from an ack that preceded its verification, and was replaced for lag |
+| `node_that_has_accepted_proposals_under_a_replaced_key_...` | 7 of 8, at 5.3 to 5.5 s against 5 | A node that slows down takes that for congested links, and lengthens its limits. There is no veto. The test also passed without the rule that it covers. Its nodes are now slow from the start, and it checks that the backups go on |
+
+### Figures
+
+13 nodes on a quiet host of 32 virtual processors without AVX-512, the reference network, presigned requests of one transfer, data on disk, 8 s.
+Each row includes those above it. There are two runs at 2,500/s, with the generators 0.9 ms late at p99, and one or two at 40,000/s, with up to 3 ms and other tenants on the host.
+
+| | cores at 2,500/s | p50, ms | cores at 40,000/s | p50, ms |
+|---|---|---|---|---|
+| proposals every 10 ms, acks after 5 ms | 7.75, 7.64 | 202, 203 | 15.9 | 239 |
+| proposals every 20 ms | 6.64, 6.31 | 206, 204 | 14.2 | 247 |
+| **acks after 10 ms** | 5.97, 5.61 | 205, 204 | 13.5, 12.1 | 232, 223 |
+| not kept: sockets polled every 1 ms instead of 0.5 | 5.30, 5.05 | 210, 209 | | |
+| not kept, instead: the master's steps wait 5 ms | 5.47, 5.39 | 215, 214 | | |
+| not kept: both, and signature rounds every 6 ms | | | 10.9 | 237 |
+
+The acks' interval is free, since the master's steps start three group commits per proposal and take the acks along.
+
+The pause between two polls delayed each hop twice: the arriving vote, and the end of the sync. The committer and the executor now end the pause, and it is 1.5 ms.
+That and two further options were measured only with 7 nodes at 1,350/s on 4 shared cores, in turn, with the generator up to 4 ms late:
+
+| | CPU seconds | p50, ms |
+|---|---|---|
+| a pause of 0.5 ms that nothing ends | 15.1, 15.6, 16.2 | 208, 212, 212 |
+| **1.5 ms, ended by a sync or an execution** | 14.7, 14.3, 15.1 | 204, 205, 207 |
+| not kept: also a reply waits up to 6 ms, and an announcement 10 ms, for the next write | 14.9, 13.8, 12.7 | 204, 210, 221 |
+| not kept, instead: backups propose every 40 ms | 14.3, 13.7, 14.4 | 199, 204, 204 |
+
+The shared write gains about 6% within the noise, and delays every receipt. Slower backups gain 3%, and delay every detection by 10 ms on average.
+
+### What stands in the way
+
+Neither target is met: 4.5 cores at 2,500/s, and 8 at 40,000/s.
+
+At 2,500/s the `core` threads take 3.5 of 5.8 cores, the writes 1.0 and the banks' signatures 0.6. A profile of `core`, on 10 nodes, is flat: the kernel has 27%, Ed25519 about 15%, and no other
+function over 5%. What remains is the number of messages, which is that of 2.5 statements, a reply and 0.4 announcements per proposal and pair of nodes.
+Fewer need longer intervals, and the table has their price: 5 to 10 ms for half a core.
+
+At 40,000/s the banks' signatures take 3.7 of 12.1 cores on a processor without IFMA, and agreement with its writes 5.3.
+
+Not built: executing a block before its own sync, which would remove one of the three group commits per proposal and a sync from every transfer. The executor's
+files could then be ahead of the log after a crash.
+
+## Priorities
+
+At 350,000/s on machines that lose up to half their processors to other tenants, `core` and `commit` waited for a processor as long as they ran (0.42 against 0.31 cores). All
+other threads but `links` and the syncs now have a nice value 5 higher. At 450,000/s `core` then waited 0.20 cores and ran 0.25. That run had other changes too, so
+the gain of this one alone is not known.

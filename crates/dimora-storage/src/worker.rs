@@ -115,3 +115,30 @@ pub(crate) fn map_in_parallel<I: Send, T: Send>(
     let jobs = inputs.into_par_iter().with_max_len(1);
     (pool.add_context("start thread", "storage-bulk")?).install(|| jobs.map(job).collect())
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    const MAX_NICE_VALUE: i32 = 19;
+
+    fn read_nice_value() -> i32 {
+        rustix::process::getpriority_process(None).unwrap()
+    }
+
+    #[test]
+    fn only_a_background_worker_has_a_lower_priority_than_its_caller() {
+        let own_value = read_nice_value();
+        let workers = [
+            Worker::start("background", true),
+            Worker::start_in_foreground("foreground", true),
+        ];
+        let values = workers.map(|worker| {
+            let job = worker.unwrap().submit(|| Ok(read_nice_value()));
+            job.wait_for_result().unwrap()
+        });
+        let background_value = MAX_NICE_VALUE.min(own_value + BACKGROUND_NICE_INCREMENT);
+        assert_eq!(values, [background_value, own_value]);
+        assert_eq!(read_nice_value(), own_value);
+    }
+}
