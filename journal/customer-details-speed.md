@@ -35,3 +35,9 @@ Without details the feed took 0.7 s, so it is still 4 to 5 times slower. Half of
 | 40,000 | 900 bytes | 17,100 to 23,900 | 31 to 38 | 1,669 to 1,961 | 15,000 to 23,000 |
 
 The four shared cores end at about 24,000/s. Beyond that, resent copies are stored too, which adds up to 40%. Details of 900 bytes become 1,200 of ciphertext, of which 160 are seals and 117 padding. Each node receives every transfer, so 1 Gbit/s ends at about 90,000/s (computed).
+
+## Other paths
+
+A million entries in JSON pages, read by Python, take 6.0, 8.5 and 11.9 s against 3.4, 4.8 and 6.5 s as one CSV export. They took 9 times as long as the library. The first `local start` with 2,400 banks takes 4.1 to 4.4 s against 5.5 to 5.8 s, with the data in memory; the earlier 25 s did not recur.
+
+A million undated text ids import in 35 to 38 s. A lane acks at most 131,072 operations/s, each such id weighs 3 or 4, and a file uses one lane. 400,000 of them took 5.1 s on 2d7b256, 9.2 to 10.0 s with and without notes, and 12.7 to 13.9 s a few commits later, when the nodes' admission had changed. That last step was not bisected. Spreading a file over lanes would lift the bound, but its requests could then execute out of order.

@@ -15,4 +15,13 @@ The payer learns the outcome from its own account: a settlement or a release tha
 
 ## Measured
 
-On loopback, with 4 nodes, two gateways and 256 callers on 4 cores of a busy host: 1,500 to 2,000 payments/s, p99 182 to 235 ms (three runs). `benchmarks/instant_payments.py` measures the reference network.
+On loopback, with 4 nodes, two gateways and 256 callers on 4 cores of a busy host: 1,500 to 2,000 payments/s, p99 182 to 235 ms (three runs).
+
+`benchmarks/instant_payments.py` measures the reference network, with payer and payee 80 ms apart, 64 callers and 500 other transfers/s. Here its 13 nodes shared 4 cores of a host with a load average of 100 to 110. Three runs, in ms:
+
+| | p50 | p99 |
+|---|---|---|
+| a plain pacs.008 | 287, 349, 342 | 358, 449, 400 |
+| an instant one | 738, 854, 789 | 862, 1,034, 1,190 |
+
+So the target of 1 s is not shown: one run met it. At a load average of 175 to 220, p99 was 1.2 to 5.2 s. The median is two blocks plus 105 to 165 ms for both feeds, so what stands in the way is the time of a block on starved cores. It has not been run on a quiet machine.
