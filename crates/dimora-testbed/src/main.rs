@@ -4,6 +4,7 @@
 //! nodes. Its children are the nodes ([`node`]) and the load generators ([`load`]). Afterwards
 //! [`audit`] reads the ledger, [`checker`] compares it with the [`history`], and [`report`] sums up.
 
+mod affinity;
 mod audit;
 mod checker;
 mod child;

@@ -25,6 +25,7 @@ use super::recorder::Recorder;
 use super::requests::{DETAILS_KEY, RequestBuilder};
 use super::schedule::Schedule;
 use super::shards::Shard;
+use crate::affinity::{ProcessKind, pin_process};
 use crate::child::{read_message, write_message};
 use crate::clock::RunClock;
 use crate::deployment::{BankOffset, Deployment};
@@ -86,6 +87,7 @@ pub fn run_generator() -> Result<()> {
         load_factor: setup.load_factor,
         ..Scenario::parse(&setup.scenario_text)?
     };
+    pin_process(ProcessKind::Generator, scenario.cluster.core_count)?;
     let event_loop = EventLoop::start("load")?;
     let runtime = event_loop.handle();
     let topology = Arc::new(Topology::new(&scenario.get_network()));

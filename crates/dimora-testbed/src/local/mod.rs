@@ -96,6 +96,7 @@ impl LocalCluster {
                     .to_owned(),
                 listen_address: format!("{listen_host}:{}", address.port()),
                 seed: scenario.seed.wrapping_add(index as u64),
+                core_count: scenario.cluster.core_count,
                 can_lose_power: has_action(|action| matches!(action, Action::PowerLoss {})),
                 can_be_hostile: has_action(Action::is_hostile),
                 faults: NodeFaults::default(),

@@ -20,6 +20,7 @@ use dimora_sim::adversary::{Adversary, Identity};
 use self::injector::FaultInjector;
 pub use self::protocol::{NodeCommand, NodeFaults, NodeReport, NodeSetup};
 use self::reporter::Reporter;
+use crate::affinity::{ProcessKind, pin_process};
 use crate::child::{read_message, write_message};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,6 +28,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 /// Runs until the node stops by itself, or standard input is closed.
 pub fn run_node() -> Result<()> {
     let setup: NodeSetup = read_message(&mut stdin())?;
+    pin_process(ProcessKind::Node, setup.core_count)?;
     let mut config = NodeConfig::load(Path::new(&setup.config_path))?;
     config.listen_address = setup.listen_address.clone();
     // The node logs the port of its status page, which the system chooses.

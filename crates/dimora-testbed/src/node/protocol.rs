@@ -1,6 +1,7 @@
 //! The messages between the runner and a node process.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{NodeId, ReplicaStatus, View};
@@ -13,6 +14,7 @@ pub struct NodeSetup {
     pub config_path: String,
     pub listen_address: String,
     pub seed: u64,
+    pub core_count: Option<NonZeroUsize>,
     pub can_lose_power: bool,
     /// If false, the core runs without the adversary's wrapper, as in production.
     pub can_be_hostile: bool,

@@ -15,7 +15,7 @@ mod tests;
 mod traffic;
 mod values;
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -76,6 +76,8 @@ fn get_default_drain_s() -> Quantity {
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
     pub node_count: usize,
+    /// All nodes together run on this many processors, and the generators on the others.
+    pub core_count: Option<NonZeroUsize>,
     pub id_window_s: Option<NonZeroU64>,
     /// Turns pruning on: each node keeps about this much of its log.
     pub pruned_log_mib: Option<u32>,
@@ -89,6 +91,7 @@ impl Default for Cluster {
     fn default() -> Self {
         Self {
             node_count: 13,
+            core_count: None,
             id_window_s: None,
             pruned_log_mib: None,
             preloaded_id_count: 0,
