@@ -20,6 +20,10 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
 /// The age after which a refusal no longer shows an outage or an overload. In one, it recurs after each back-off.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(2500);
 
+/// For this long after a refusal, the window grows by one per this many receipts.
+const SLOW_GROWTH_DURATION: Duration = Duration::from_secs(1);
+const SLOW_GROWTH_DIVISOR: u64 = 4;
+
 /// Late failures count separately if they are this far apart.
 const LATE_FAILURE_SPACING: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(60);
 
@@ -45,6 +49,9 @@ pub(crate) struct NodeHealth {
     pub is_key_proved: bool,
     pub is_ping_outstanding: bool,
     pub pings: Pings,
+    /// See `congestion.rs`.
+    pub checked_at: Duration,
+    pub congested_until: Duration,
     /// A node that was found slow is not a probe candidate before this time.
     pub demoted_until: Duration,
     /// A node that answered a query late is asked last before this time.
@@ -54,6 +61,7 @@ pub(crate) struct NodeHealth {
     /// The later of the last receipt from the node's lane and the time when it was last without work.
     pub ordered_at: Duration,
     window: usize,
+    receipt_count: u64,
     /// Until this time the window outlasts other failures and their end.
     overloaded_until: Duration,
     failure: Option<(NodeFailure, Duration)>,
@@ -76,11 +84,14 @@ impl NodeHealth {
             is_key_proved: false,
             is_ping_outstanding: false,
             pings: Pings::default(),
+            checked_at: Duration::ZERO,
+            congested_until: Duration::ZERO,
             demoted_until: Duration::ZERO,
             slow_query_until: Duration::ZERO,
             smoothed_latency: Duration::ZERO,
             ordered_at: Duration::ZERO,
             window: usize::MAX,
+            receipt_count: 0,
             overloaded_until: Duration::ZERO,
             failure: None,
             was_client_late: false,
@@ -204,10 +215,16 @@ impl NodeHealth {
         self.failure = Some((failure, now));
     }
 
-    /// After an overload the window grows by one per receipt, which doubles it per round trip.
+    /// After an overload the window grows by one per receipt, which doubles it per round trip. Just after a
+    /// refusal it grows more slowly, or the node would refuse as many requests as it serves.
     pub fn record_receipt(&mut self, now: Duration) {
         self.failure_count = 0;
-        self.window = self.window.saturating_add(1);
+        self.receipt_count += 1;
+        let is_cautious =
+            self.is_overloaded(now) && self.failed_at() > now.checked_sub(SLOW_GROWTH_DURATION);
+        if !is_cautious || self.receipt_count.is_multiple_of(SLOW_GROWTH_DIVISOR) {
+            self.window = self.window.saturating_add(1);
+        }
         self.record_progress(now);
     }
 

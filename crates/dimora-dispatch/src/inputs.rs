@@ -134,7 +134,9 @@ impl Dispatcher {
         if let Some(upload) = self.router.health_mut(node).pings.record_pong(now) {
             return self.restart_timers(node, upload, now);
         }
-        match refusal {
+        let is_congested = refusal == Some(Refusal::Overloaded);
+        self.record_congestion(node, is_congested, now);
+        match refusal.filter(|_| !is_congested) {
             None => self.router.health_mut(node).record_progress(now),
             Some(refusal) => {
                 // A node without a quorum keeps what it has admitted, and answers once it can.

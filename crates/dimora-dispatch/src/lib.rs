@@ -11,6 +11,7 @@
 //! after the [`Effect::Close`] of it.
 
 mod config;
+mod congestion;
 mod dispatcher;
 mod effect;
 mod entry;

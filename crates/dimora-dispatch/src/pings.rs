@@ -25,6 +25,8 @@ pub(crate) struct Pings {
     pub uploads: VecDeque<Option<Upload>>,
     /// Since when the oldest has been the oldest.
     pub started_at: Duration,
+    /// Set while one of them checks for congestion.
+    pub is_check_outstanding: bool,
 }
 
 impl Pings {

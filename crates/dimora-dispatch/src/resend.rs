@@ -36,6 +36,7 @@ impl Dispatcher {
         for sequence in self.resent.clone() {
             self.resend_request(sequence, now);
         }
+        self.check_congestion(now);
         self.open_standby_connections(now);
         self.send_parked(now);
         self.fail_overloaded_requests(now);
@@ -96,9 +97,8 @@ impl Dispatcher {
     /// allowance that `entry` grants it.
     fn update_first_resend_delay(&mut self, now: Duration) {
         let limit = self.config.resend_delay;
-        // The request probably waits in a correct node's queue, and f nodes cannot fake that.
-        if self.router.is_overloaded(now) {
-            self.first_resend_delay = limit * 2;
+        if let Some(delay) = self.find_congested_resend_delay(now) {
+            self.first_resend_delay = delay;
             return;
         }
         self.first_resend_delay = (self.monitor.get_median_latency())

@@ -15,6 +15,7 @@ use crate::fair_queue::FairQueue;
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
 use crate::submission::Submission;
+use crate::thread_window::ThreadWindow;
 
 /// The least time between two reductions of the banks' queues. A slow cluster takes its certification time.
 const MIN_PERIOD: Duration = Duration::from_millis(100);
@@ -36,6 +37,7 @@ pub struct AdmissionQueue {
     waiting: FairQueue,
     refused: VecDeque<(Submission, Refusal)>,
     window: WindowUsage,
+    thread_window: ThreadWindow,
     /// The bytes that have been released and have not reached the core.
     verifying_bytes: usize,
     period_started_at: Instant,
@@ -54,6 +56,7 @@ impl AdmissionQueue {
             waiting: FairQueue::default(),
             refused: VecDeque::new(),
             window: WindowUsage::default(),
+            thread_window: ThreadWindow::new(limits.thread_delay_ms.clone()),
             verifying_bytes: 0,
             period_started_at: now,
             previous_limit_bytes: 0,
@@ -84,12 +87,18 @@ impl AdmissionQueue {
     /// Takes the core's window whenever that may have changed.
     pub fn handle_window(&mut self, window: WindowUsage) {
         self.window = window;
+        (self.thread_window).record_usage(window.used_bytes + self.verifying_bytes);
+    }
+
+    /// Takes the time that one of the threads that serve the banks has needed for a turn of each task.
+    pub fn handle_thread_delay(&mut self, delay: Duration) {
+        self.thread_window.record_delay(delay);
     }
 
     /// Takes each status of the core, which is also the timer. They must be at most 100 ms apart.
     pub fn handle_status(&mut self, status: &ReplicaStatus, now: Instant) {
         (self.certification_ms).set_usage(status.certification_delay_ms as usize);
-        self.window_bytes.set_usage(self.window.limit_bytes);
+        self.window_bytes.set_usage(self.get_limit_bytes());
         let period = MIN_PERIOD.max(Duration::from_millis(status.certification_baseline_ms));
         if let Err(refusal) = check_availability(status) {
             let submissions = self.waiting.take_all();
@@ -116,16 +125,23 @@ impl AdmissionQueue {
         Some(Verdict::Verify(submission))
     }
 
+    fn get_limit_bytes(&self) -> usize {
+        self.window
+            .limit_bytes
+            .min(self.thread_window.limit_bytes())
+    }
+
     /// A request of any size passes while the window is not full.
     fn has_room(&self) -> bool {
         let used_bytes = self.window.used_bytes + self.verifying_bytes;
-        used_bytes < self.window.limit_bytes && !self.window.is_lagging
+        used_bytes < self.get_limit_bytes() && !self.window.is_lagging
     }
 
     fn finish_period(&mut self, period: Duration, now: Instant) {
         // A window that is still opening will serve the queues faster than it has.
-        let is_opening = self.window.limit_bytes > self.previous_limit_bytes * 3 / 2;
-        self.previous_limit_bytes = self.window.limit_bytes;
+        let is_opening = self.get_limit_bytes() > self.previous_limit_bytes * 3 / 2;
+        self.previous_limit_bytes = self.get_limit_bytes();
+        self.thread_window.finish_period();
         self.period_started_at = now;
         let has_served = self.waiting.has_served();
         if has_served || self.waiting.is_empty() {

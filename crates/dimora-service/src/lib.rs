@@ -8,7 +8,7 @@
 //! | [`ServiceShard`] | shard of the banks | requests, refusals, finished blocks, the core's status | [`Effect`]s |
 //! | [`BlockMatcher`] | node | executed blocks and their certificates | [`FinishedBlock`]s, for every shard |
 //! | [`AdmissionQueue`] | node | the shards' admitted requests, the core's window and status | [`Verdict`]s |
-//! | [`TurnMonitor`] | connection | how long the connection waited to be read | whether it is behind |
+//! | [`TurnMonitor`] | connection | its turns, and when it is idle | whether it is behind |
 //! | [`TrafficLimits`] | key | bytes and queries | when to read again, and refusals |
 //!
 //! A driver passes one input to a `handle_*` method, carries out what the `poll_*` method returns
@@ -37,6 +37,7 @@ mod shard_id;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod thread_window;
 mod token_bucket;
 mod traffic;
 mod turn;
@@ -53,4 +54,4 @@ pub use shard_id::ShardId;
 pub use submission::Submission;
 pub use token_bucket::TokenBucket;
 pub use traffic::TrafficLimits;
-pub use turn::{TARGET_TURN_BYTES, TurnMonitor};
+pub use turn::TurnMonitor;

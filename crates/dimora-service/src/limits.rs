@@ -2,6 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroUsize};
 
+use dimora_types::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::limit::Limit;
@@ -18,9 +19,14 @@ const RESTRICTED_BYTES_PER_S: usize = 64 << 10;
 /// uses all of 13 entry nodes then takes half of the thread that prepares blocks.
 const OLD_ID_US_PER_S: usize = 40_000;
 
-/// A connection that waits longer for two turns in a row is behind. One late turn is a pause of the
-/// thread, after which the socket's backlog is short.
+/// A connection that has had unread requests for longer is behind.
 const MAX_TURN_DELAY_MS: usize = 250;
+
+/// The time in which a thread that serves banks gives each of its ready connections a turn.
+const MAX_THREAD_DELAY_MS: usize = 50;
+
+/// Beyond this time from a request's arrival to its receipt, clients would resend most requests.
+const MAX_RECEIPT_DELAY_MS: usize = 300;
 
 /// The outcomes that may wait for f+1 replies. A block counts as at least one. The first blocks
 /// after a stall hold up to all lanes' budgets, and dropping them would have all of that resent.
@@ -94,6 +100,8 @@ pub struct ServiceLimits {
     pub(crate) queries: Limit,
     pub(crate) old_id_us: Limit,
     pub(crate) turn_delay_ms: Limit,
+    pub(crate) thread_delay_ms: Limit,
+    pub(crate) receipt_delay_ms: Limit,
     /// Its usage is the sum over all shards.
     pub(crate) pending_bytes: Limit,
     /// Its usage is the current size of the lane's admission window.
@@ -128,6 +136,8 @@ impl ServiceLimits {
             queries: create_rate("bank_queries_per_s", bank_limits.queries_per_s),
             old_id_us: create_limit("bank_old_id_us_per_s", OLD_ID_US_PER_S),
             turn_delay_ms: create_limit("session_delay_ms", MAX_TURN_DELAY_MS),
+            thread_delay_ms: create_limit("client_thread_delay_ms", MAX_THREAD_DELAY_MS),
+            receipt_delay_ms: create_limit("receipt_delay_ms", MAX_RECEIPT_DELAY_MS),
             pending_bytes: create_limit("pending_bytes", max_pending_bytes),
             window_bytes: create_limit("admission_window_bytes", max_pending_bytes),
             queued_bytes: create_limit("admission_queue_bytes", max_pending_bytes),
@@ -138,5 +148,11 @@ impl ServiceLimits {
             recent_outcomes: create_scaled("recent_outcomes", MAX_RECENT_OUTCOME_COUNT),
             queue_delays,
         }
+    }
+
+    /// Returns what a pong says if the node is available: `Overloaded` while its receipts are slow.
+    pub fn check_receipt_delay(&self) -> Option<Refusal> {
+        let delay_ms = self.receipt_delay_ms.usage() + 2 * self.thread_delay_ms.usage();
+        (delay_ms > self.receipt_delay_ms.capacity()).then_some(Refusal::Overloaded)
     }
 }

@@ -153,6 +153,9 @@ impl ServiceShard {
         self.next_expiry_at = now + EXPIRY_INTERVAL;
         let max_age = self.pending.find_max_age(now);
         self.effects.push_back(Effect::RecordPendingTime(max_age));
+        if self.limits.pending_bytes.usage() == 0 {
+            self.limits.receipt_delay_ms.set_usage(0);
+        }
         if max_age >= PENDING_TIMEOUT {
             self.refuse_old_requests(PENDING_TIMEOUT, &Refusal::NotReady, now);
         }
@@ -189,6 +192,8 @@ impl ServiceShard {
             }
         }
         if !receipt_times.is_empty() {
+            let mean_time = receipt_times.iter().sum::<Duration>() / receipt_times.len() as u32;
+            (self.limits.receipt_delay_ms).set_usage(mean_time.as_millis() as usize);
             self.effects
                 .push_back(Effect::RecordReceiptTimes(receipt_times));
         }

@@ -9,36 +9,57 @@ use crate::limit::Limit;
 use crate::limits::ServiceLimits;
 
 /// The charged bytes after which the thread's other connections get a turn.
-pub const TARGET_TURN_BYTES: usize = 32 << 10;
+const TURN_BYTES: usize = 8 << 10;
+
+/// The same while the connection is behind. Its requests are refused, which is cheap and must be prompt.
+const REFUSING_TURN_BYTES: usize = 64 << 10;
+
+/// One turn counts for at most this long, since it may have been a pause of the process.
+const MAX_TURN_DELAY: Duration = Duration::from_millis(150);
 
 pub struct TurnMonitor {
-    last_delay: Duration,
-    behind_until: Option<Instant>,
+    /// For how long the connection has had unread requests without a break.
+    backlog_duration: Duration,
+    last_turn_at: Option<Instant>,
     delay_ms: Limit,
 }
 
 impl TurnMonitor {
     pub fn new(limits: &ServiceLimits) -> Self {
         Self {
-            last_delay: Duration::ZERO,
-            behind_until: None,
+            backlog_duration: Duration::ZERO,
+            last_turn_at: None,
             delay_ms: limits.turn_delay_ms.clone(),
         }
     }
 
-    /// `turn_delay` is the time from the end of a full turn to the start of the next, which is `now`.
-    pub fn handle_turn(&mut self, turn_delay: Duration, now: Instant) {
-        let delay = turn_delay.min(self.last_delay);
-        self.last_delay = turn_delay;
-        self.delay_ms.set_usage(delay.as_millis() as usize);
-        if delay > Duration::from_millis(self.delay_ms.capacity() as u64) {
+    /// A turn starts at `now`, after a full one.
+    pub fn handle_turn(&mut self, now: Instant) {
+        if let Some(last_turn_at) = self.last_turn_at.replace(now) {
+            self.backlog_duration += MAX_TURN_DELAY.min(now - last_turn_at);
+        }
+        self.delay_ms
+            .set_usage(self.backlog_duration.as_millis() as usize);
+        if self.is_behind() {
             self.delay_ms.record_hit();
-            self.behind_until = Some(now + delay);
         }
     }
 
-    /// Returns true for as long after two late turns as both were late.
-    pub fn is_behind(&self, now: Instant) -> bool {
-        self.behind_until.is_some_and(|time| now < time)
+    /// The connection has nothing more to read.
+    pub fn handle_idle(&mut self) {
+        self.backlog_duration = Duration::ZERO;
+        self.last_turn_at = None;
+    }
+
+    pub fn get_turn_bytes(&self) -> usize {
+        if self.is_behind() {
+            REFUSING_TURN_BYTES
+        } else {
+            TURN_BYTES
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.backlog_duration > Duration::from_millis(self.delay_ms.capacity() as u64)
     }
 }

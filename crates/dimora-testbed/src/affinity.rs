@@ -30,7 +30,11 @@ fn select_processors(allowed: &CpuSet, kind: ProcessKind, node_core_count: NonZe
             selected.unset(processor);
         }
     }
-    if selected.count() == 0 { *allowed } else { selected }
+    if selected.count() == 0 {
+        *allowed
+    } else {
+        selected
+    }
 }
 
 #[cfg(test)]

@@ -69,7 +69,7 @@ pub struct Model {
     /// The wait and the result of each completed request.
     pub results: Vec<(Duration, Result<Receipt, DispatchError>)>,
     cluster: TestCluster,
-    now: Duration,
+    pub now: Duration,
     request_count: u128,
     /// Per node: `None` if there is no connection, else the unanswered messages.
     inboxes: Vec<Option<Vec<(Duration, Message)>>>,

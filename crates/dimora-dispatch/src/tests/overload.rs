@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::Refusal;
+use dimora_types::{NodeId, Refusal};
 
 use super::create_default_model;
 use super::model::Mode;
@@ -32,4 +32,25 @@ fn f_nodes_cannot_fail_a_request_as_overloaded() {
     model.run(3000, 3000);
     model.run(5000, 0);
     assert_eq!(model.count_receipts(), 3000);
+}
+
+/// Returns the copies that 40 requests cause at a latency of 900 ms, after `node_count` pongs of congestion.
+fn count_copies(node_count: u8) -> usize {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    model.latency = Duration::from_millis(900);
+    model.run(4000, 20);
+    for node in (0..node_count).map(NodeId) {
+        (model.dispatcher).handle_pong(node, Some(Refusal::Overloaded), model.now);
+    }
+    model.run(1000, 0);
+    model.submit_count = 0;
+    model.run(8000, 40);
+    model.submit_count - 40
+}
+
+#[test]
+fn slow_cluster_gets_no_copies_once_f_plus_1_nodes_report_congestion() {
+    assert_eq!(count_copies(5), 0);
+    assert!(count_copies(4) >= 40);
 }

@@ -30,6 +30,7 @@ impl ReceiptDispatcher {
         let spawn_shard = |(index, runtime): (usize, &Handle)| {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_BLOCK_COUNT);
             runtime.spawn(shards.clone().run_shard(index, receiver));
+            runtime.spawn(shards.clone().monitor_thread());
             sender
         };
         Self {

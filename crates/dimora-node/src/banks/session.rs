@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_service::{ConnectionId, Origin, TARGET_TURN_BYTES, TokenBucket};
+use dimora_service::{ConnectionId, Origin, TokenBucket};
 use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
 use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, decode};
 use tokio::sync::watch;
@@ -25,6 +25,9 @@ use crate::updates::KnownUpdates;
 
 /// A client that takes longer to accept one write is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An earlier client takes every refusal in a pong for the loss of its pending requests.
+const CONGESTED_PONG_VERSION: u16 = 3;
 
 /// One write takes no further message beyond this size.
 const TARGET_WRITE_BYTES: usize = 64 << 10;
@@ -85,6 +88,8 @@ struct Session<'a> {
     writer: FrameWriter,
     buffers: BufferAccount,
     turn: Turn,
+    /// The wire version of the connection.
+    version: u16,
     /// Only for an unregistered key.
     own_allowance: Option<TokenBucket>,
     updates: watch::Receiver<KnownUpdates>,
@@ -133,6 +138,7 @@ pub async fn run(
         queries,
         writer,
         buffers,
+        version,
         turn: Turn::new(&service.shards.limits),
         own_allowance: (!is_registered).then(|| {
             TokenBucket::new(
@@ -157,7 +163,7 @@ pub async fn run(
                 session.send_updates().await?;
             }
             Some(response) = responses.recv() => session.queue_paced_response(response).await,
-            first_message = read_message(&mut reader, resume_at) => {
+            first_message = session.turn.monitor_read(read_message(&mut reader, resume_at)) => {
                 byte_count = session.handle_messages(first_message, &mut reader).await?;
                 resume_at = session.charge_bytes(byte_count);
             }
@@ -217,7 +223,10 @@ impl Session<'_> {
                 self.send_updates().await?;
             }
             let is_write_due = self.writer.queued_bytes() >= TARGET_WRITE_BYTES;
-            if turn_bytes >= TARGET_TURN_BYTES || is_write_due || !reader.has_buffered_frame() {
+            if turn_bytes >= self.turn.get_turn_bytes()
+                || is_write_due
+                || !reader.has_buffered_frame()
+            {
                 return Ok(turn_bytes);
             }
             result = read_message(reader, None).await;
@@ -329,9 +338,13 @@ impl Session<'_> {
                 self.update_sequence.get_or_insert(after_sequence);
                 return 0;
             }
-            ClientMessage::Ping => NodeMessage::Pong {
-                refusal: context.check_availability().err(),
-            },
+            ClientMessage::Ping => {
+                let congestion = self.service.shards.limits.check_receipt_delay();
+                let congestion = congestion.filter(|_| self.version >= CONGESTED_PONG_VERSION);
+                NodeMessage::Pong {
+                    refusal: context.check_availability().err().or(congestion),
+                }
+            }
         };
         let queued_bytes = self.writer.queued_bytes();
         self.queue_response(response);

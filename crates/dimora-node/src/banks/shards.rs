@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::future::pending;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use dimora_consensus::{WindowUsage, compute_window_bytes};
 use dimora_service::{
@@ -27,6 +27,8 @@ use crate::context::Context;
 use crate::error::NodeError;
 use crate::lifecycle::Threads;
 use crate::pipeline::VerificationQueue;
+
+const THREAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Shards {
     context: Arc<Context>,
@@ -168,11 +170,10 @@ impl Shards {
                 }
                 () = sleep_until(deadline.into()) => self.pass_input(index, ServiceShard::handle_tick),
             };
-            for effect in effects {
-                self.apply_effect(effect);
-                // The sessions share this thread, and a large block has thousands of them waiting.
-                tokio::task::coop::consume_budget().await;
-            }
+            // Receipts go before new requests, so this task does not yield to the sessions.
+            effects
+                .into_iter()
+                .for_each(|effect| self.apply_effect(effect));
         }
     }
 
@@ -182,6 +183,16 @@ impl Shards {
         while statuses.changed().await.is_ok() {
             let status = self.context.get_status();
             self.drive_queue(|queue| queue.handle_status(&status, Instant::now()));
+        }
+    }
+
+    /// Measures how long the tasks of the current thread wait for their turns.
+    pub(super) async fn monitor_thread(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(THREAD_SAMPLE_INTERVAL).await;
+            let yielded_at = Instant::now();
+            tokio::task::yield_now().await;
+            (self.admission_queue.lock()).handle_thread_delay(yielded_at.elapsed());
         }
     }
 

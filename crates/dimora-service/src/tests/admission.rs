@@ -171,16 +171,17 @@ fn connection_that_is_behind_gets_one_pending_request() {
 }
 
 #[test]
-fn connection_is_behind_only_after_two_late_turns_in_a_row_and_for_as_long() {
+fn connection_is_behind_after_250_ms_of_backlog_in_several_turns_and_until_it_is_idle() {
     let Fixture { limits, now, .. } = Fixture::new();
     let mut monitor = TurnMonitor::new(&limits);
-    let states = [2, 0, 2, 3].map(|delay_s| {
-        monitor.handle_turn(Duration::from_secs(delay_s), now);
-        monitor.is_behind(now)
+    let states = [0, 2000, 2090, 2110].map(|time_ms| {
+        monitor.handle_turn(now + Duration::from_millis(time_ms));
+        monitor.is_behind()
     });
     assert_eq!(states, [false, false, false, true]);
-    assert!(monitor.is_behind(now + Duration::from_millis(1999)));
-    assert!(!monitor.is_behind(now + Duration::from_secs(2)));
+    monitor.handle_idle();
+    monitor.handle_turn(now + Duration::from_secs(9));
+    assert!(!monitor.is_behind());
 }
 
 #[test]

@@ -177,3 +177,21 @@ fn node_that_lags_or_does_not_vote_refuses_what_waits() {
         expect_refusals(&digests, Refusal::Overloaded)
     );
 }
+
+#[test]
+fn lasting_delay_of_a_thread_narrows_the_window_and_one_pause_does_not() {
+    let mut fixture = QueueFixture::new();
+    let mut count_waiting = |delays_ms: &[u64]| {
+        for delay_ms in delays_ms {
+            fixture.set_room(0);
+            (fixture.queue).handle_thread_delay(Duration::from_millis(*delay_ms));
+            fixture.finish_period();
+        }
+        fixture.set_room(10);
+        while fixture.queue.poll_verdict().is_some() {}
+        fixture.push_requests(1, 1).len()
+    };
+    assert_eq!(count_waiting(&[1, 900, 1]), 0);
+    assert_eq!(count_waiting(&[200, 200]), 1);
+    assert_eq!(count_waiting(&[1, 1]), 0);
+}

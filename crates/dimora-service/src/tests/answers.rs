@@ -105,3 +105,17 @@ fn block_without_a_certificate_is_refused_after_2_s_only_if_a_later_one_has_one(
     assert_eq!(fixture.take_events(), []);
     assert_eq!(fixture.limits.uncertified_outcomes.usage(), 0);
 }
+
+#[test]
+fn node_reports_congestion_while_its_receipts_are_slow() {
+    let mut fixture = Fixture::new();
+    for (delay_ms, expected) in [(200, None), (400, Some(Refusal::Overloaded))] {
+        let request = fixture.sign_transfers(1, 1);
+        fixture.submit_request(&request).unwrap();
+        fixture.advance_time(Duration::from_millis(delay_ms));
+        fixture.settle_block(&[&request]);
+        assert_eq!(fixture.limits.check_receipt_delay(), expected);
+    }
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.limits.check_receipt_delay(), None);
+}

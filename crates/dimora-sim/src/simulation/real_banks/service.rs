@@ -27,6 +27,7 @@ pub struct NodeService {
     shard: ServiceShard,
     matcher: BlockMatcher,
     queue: AdmissionQueue,
+    limits: ServiceLimits,
     status: ReplicaStatus,
     pub(super) queue_delays: QueueDelays,
     pub(super) verifier: Verifier,
@@ -83,6 +84,7 @@ impl Simulation {
             matcher: BlockMatcher::new(&limits),
             queue: AdmissionQueue::new(&limits, epoch + self.now),
             status: self.read_core_status(host),
+            limits,
             queue_delays,
             verifier: Verifier::new(self.committee.node_count()),
             reader_busy_until: self.now,
@@ -154,7 +156,9 @@ impl Simulation {
                 self.admit_to_service(host, id, request, is_resend);
             }
             ClientFrame::Message(ClientMessage::Ping) => {
-                let refusal = check_availability(&self.get_service(host).status).err();
+                let service = self.get_service(host);
+                let refusal = check_availability(&service.status).err();
+                let refusal = refusal.or(service.limits.check_receipt_delay());
                 self.send_to_client(id, NodeFrame::Message(NodeMessage::Pong { refusal }));
             }
             ClientFrame::Message(message) => unreachable!("no simulated bank sends {message:?}"),
