@@ -21,7 +21,7 @@ use lane_rate::LaneRate;
 pub use lane_rate::RateAccount;
 
 /// The part of a certificate's or a write's delay that is not a queue. By withholding their acks, f nodes
-/// can add the round trip to the farthest correct node.
+/// can add the round trip to the farthest correct node. The total rate keeps the executor's queue this long.
 const DELAY_ALLOWANCE: Duration = Duration::from_millis(100);
 
 /// The unexecuted operations of a lane are at most one per this many bytes of its budget. That is more
@@ -76,8 +76,8 @@ impl AckPacer {
         let uptime = env.uptime();
         let total_rate = self.executor.update_rate(queued_count, uptime);
         let delay = (backlog.certificate_delay.max(backlog.write_delay))
-            .saturating_sub(DELAY_ALLOWANCE)
-            .max(self.executor.estimate_duration(queued_count));
+            .max(self.executor.estimate_duration(queued_count))
+            .saturating_sub(DELAY_ALLOWANCE);
         if backlog.write_delay > DELAY_ALLOWANCE {
             self.lane_rate.record_late_write();
         }
