@@ -72,3 +72,25 @@ round, and refusals for a connection that stays behind, 21,000/s settled (2,400 
 
 Once the latency passes 500 ms, every small bank also sends copies. A back-off after a useless copy was rejected, since a hostile entry node can make any copy
 useless by releasing the request just then. Instead the client pings its nodes, and needs f+1 reports of slow receipts.
+
+## The scenarios
+
+`scenarios/overload/`, presigned and in memory, on a quiet host without AVX-512. Four nodes share 4 virtual processors, and serve 2,400 banks. One run each, and none
+replaced a primary. The generators were at most 7 ms late at p99, and 92 ms in `banks-return`. Backlogs of single transfers drain at about 70,000/s.
+
+| scenario | settled per second | waits | target |
+|---|---|---|---|
+| `half-more-single` | 53,500 | all attempts: p99 2.5 s; normal after 1.75 s | 67,500; 1 s; 2 s |
+| `threefold-single` | 44,400 | small banks: 4.0 s; normal after 2.75 s | the same |
+| `half-more-batched` | 568,000 | all attempts: p99 1.8 s; normal after 0.5 s | 450,000; 1 s; 2 s |
+| `threefold-batched` | 504,000 | small banks: 1.4 s, p99 0.87 s; normal after 0.5 s | the same |
+| `spike` | 51,600 | small banks: 3.2 s | 67,500; 1 s |
+| `flapping-partition` | all | 10.7 s | 6 s |
+| `banks-return` | all | 3.01 s | 3 s |
+
+`keep-full-lanes`, shortened to 14 s, had a longest wait of 1.5 s. It had 5.2 s before, in a run that other tenants disturbed. At 450,000/s on the whole host, 317,000/s settled,
+and the backlog then drained at 470,000 to 510,000/s.
+
+**What stands in the way** is the `banks` thread. In the single rows the fair queue refused in 47 to 134 periods, while sessions were behind in 1,200 to 4,400 turns. A client
+sends without a limit until its first refusal, so the sockets fill, and each refusal costs a read, a hash and a write on the thread that also sends the receipts. The next step
+is a window in the client from the first request on, and dropping what it has not yet written once a node refuses.
