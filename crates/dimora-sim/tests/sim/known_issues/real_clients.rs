@@ -1,11 +1,11 @@
-//! The open cases of `load/real_clients/`. `journal/real-clients-in-the-simulator.md` has the causes.
+//! The open cases of `load/real_clients/`. `journal/two-controllers.md` has the causes.
 
 use crate::load::real_clients::fixture::*;
 use crate::load::real_clients::outages::{measure_return_of_banks, run_flapping_partition};
 use crate::load::real_clients::overload::{check_small_banks, run_overload};
 use crate::support::*;
 
-/// A small bank's request is admitted, and waits for execution behind the others' backlog.
+/// The first 300 ms are acked before the executor's speed is known, so small banks wait 1.3 s once.
 #[test]
 #[should_panic(expected = "a small bank waits")]
 fn three_times_the_capacity_spares_small_banks() {
@@ -13,7 +13,7 @@ fn three_times_the_capacity_spares_small_banks() {
     check_small_banks(&simulation, from_s(1));
 }
 
-/// Each bank may have one request pending at each node, whatever its size.
+/// The onset is the same as with single transfers.
 #[test]
 #[should_panic(expected = "a small bank waits")]
 fn overload_of_batched_transfers_spares_small_banks() {
@@ -21,7 +21,7 @@ fn overload_of_batched_transfers_spares_small_banks() {
     check_small_banks(&simulation, from_s(1));
 }
 
-/// The client treats the refusal as transient, and reports it only at its timeout.
+/// A request can wait in the queues of several nodes in turn.
 #[test]
 #[should_panic(expected = "a bank hears of the overload after")]
 fn banks_hear_of_an_overload_within_1_s() {
@@ -37,8 +37,7 @@ fn banks_hear_of_an_overload_within_1_s() {
     );
 }
 
-/// The backlog of each outage makes the nodes reduce the banks' share to its minimum, and overloads the
-/// verifiers, which lose a quarter of their capacity.
+/// With the verifiers as the limit, the copies of overdue requests take a part of the capacity.
 #[test]
 #[should_panic(expected = "the flapping partition delays a bank by")]
 fn flapping_partition_delays_no_bank_by_6_s() {
@@ -53,14 +52,14 @@ fn flapping_partition_delays_no_bank_by_6_s() {
     }
 }
 
-/// A node without a quorum refuses the requests that are in its lane already, and their banks resend them.
+/// The copies of a request wait in stalled connections, and reach several nodes at the same moment.
 #[test]
 #[should_panic(expected = "of the ordered requests are duplicates")]
 fn flapping_partition_orders_few_duplicates() {
     check_duplicates(&run_flapping_partition(Bottleneck::Execution, CAPACITY_PER_S / 15).unwrap());
 }
 
-/// Executing the backlog takes 2.7 s, and the banks have to connect first.
+/// Executing the backlog takes 2.7 s, and the busiest banks also wait for the others' new requests.
 #[test]
 #[should_panic(expected = "a returning bank waits")]
 fn banks_that_return_with_their_backlog_wait_under_3_s() {
