@@ -134,6 +134,25 @@ fn longer_route_limits_the_load_for_a_few_round_trips_only() {
     }
 }
 
+/// Known issue: the window opens only as the late certificates arrive.
+#[test]
+#[should_panic(expected = "a longer route limits the load")]
+fn longer_route_or_pause_refuses_nothing() {
+    for delay_ms in (500..4000).step_by(250) {
+        for duration_s in [1.0, 20.0] {
+            let mut model = Model::new();
+            model.offered_bytes_per_s = 1e6;
+            model.run(2.0);
+            model.assert_load_passes(1.0, "the control");
+            model.route_delay = Duration::from_millis(delay_ms);
+            let case = format!("a longer route limits the load at delay_ms {delay_ms}");
+            model.assert_load_passes(duration_s, &case);
+            model.route_delay = ROUTE_DELAY;
+            model.assert_load_passes(10.0, &case);
+        }
+    }
+}
+
 /// A route that grows gradually looks like a queue.
 #[test]
 fn limit_that_does_not_shorten_the_delay_ends() {

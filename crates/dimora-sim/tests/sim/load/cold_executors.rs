@@ -16,10 +16,11 @@ const SCALE: u32 = 100;
 const TRANSFERS_PER_S: u32 = 40_000 / SCALE;
 const COLD_PERIOD: Range<Duration> = from_s(5)..from_s(35);
 
-/// Executes `percent` of the load during [`COLD_PERIOD`].
+/// Executes `percent` of the load during `period`.
 #[derive(Default)]
 struct ColdExecutor {
     percent: u32,
+    period: Range<Duration>,
     /// When each block that the executor has taken is done.
     finish_times: VecDeque<Duration>,
     results: VecDeque<BlockHeader>,
@@ -30,7 +31,7 @@ impl Behavior for ColdExecutor {
         if let Effect::Execute(block) = &effect {
             let start = (self.finish_times.back()).map_or(context.now.uptime, |time| *time);
             let start = start.max(context.now.uptime);
-            let count = block.transfer_count() as u32 * u32::from(COLD_PERIOD.contains(&start));
+            let count = block.transfer_count() as u32 * u32::from(self.period.contains(&start));
             let duration = from_s(100) * count / (TRANSFERS_PER_S * self.percent);
             self.finish_times.push_back(start + duration);
         }
@@ -57,19 +58,26 @@ impl Behavior for ColdExecutor {
 
 /// Runs 4 nodes until [`COLD_PERIOD`] has ended. Node 0 is the master's primary.
 pub fn run_cold_nodes(cold_indexes: &[u8], percent: u32) -> Result<Simulation, Violation> {
-    run_cold_cluster(SimulationConfig::new(1, 4), cold_indexes, percent)
+    run_cold_cluster(
+        SimulationConfig::new(1, 4),
+        cold_indexes,
+        percent,
+        COLD_PERIOD,
+    )
 }
 
 fn run_cold_cluster(
     mut config: SimulationConfig,
     cold_indexes: &[u8],
     percent: u32,
+    period: Range<Duration>,
 ) -> Result<Simulation, Violation> {
     config.consensus.lane_budget_bytes /= SCALE as usize;
     let mut simulation = Simulation::new(config);
     for &index in cold_indexes {
         let behavior = ColdExecutor {
             percent,
+            period: period.clone(),
             ..ColdExecutor::default()
         };
         add_behavior(&simulation, NodeId(index), behavior);
@@ -79,13 +87,15 @@ fn run_cold_cluster(
         size: 2..=2,
         ..Load::new(f64::from(TRANSFERS_PER_S / 2))
     });
-    simulation.run_for(COLD_PERIOD.end - from_s(3))?;
+    simulation.run_for(period.end - from_s(3))?;
     Ok(simulation)
 }
 
+/// It hands over once it is 1,024 blocks behind, which takes longer than [`COLD_PERIOD`].
 #[test]
 fn cold_primary_hands_over_before_it_is_replaced() -> TestResult {
-    let simulation = run_cold_cluster(build_fast_block_config(1, 4), &[0], 10)?;
+    let period = COLD_PERIOD.start..from_s(65);
+    let simulation = run_cold_cluster(SimulationConfig::new(1, 4), &[0], 10, period)?;
     assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
     assert!(simulation.get_longest_wait() < from_s(1));
     Ok(())
@@ -112,16 +122,18 @@ fn cold_quorum_ends_no_view_and_answers_every_request_once_it_is_warm() -> TestR
     Ok(())
 }
 
-/// They execute less than the least rate of acks. With a small window the nodes reach its end within the
-/// period, and their roles then alternate.
+/// Up to 10% they execute less than the least rate of acks. With a small window the nodes then reach its
+/// end within the period, and their roles alternate.
 #[test]
 fn cold_primary_does_not_hand_over_to_equally_cold_nodes() -> TestResult {
-    for percent in [5, 10] {
+    for (percent, reaches_window_end) in [(5, true), (10, true), (25, false)] {
         let mut config = SimulationConfig::new(1, 4);
         config.consensus.proposal_window = 32;
-        let simulation = run_cold_cluster(config, &[0, 1, 2, 3], percent)?;
+        let simulation = run_cold_cluster(config, &[0, 1, 2, 3], percent, COLD_PERIOD)?;
         let mut events = simulation.record().events.iter();
-        assert!(events.any(|(_, _, event)| matches!(event, Event::RoleChanged(Role::CatchingUp))));
+        let has_fallen_behind =
+            events.any(|(_, _, event)| matches!(event, Event::RoleChanged(Role::CatchingUp)));
+        assert_eq!(has_fallen_behind, reaches_window_end, "percent {percent}");
         assert_eq!(list_rules(&simulation), []);
     }
     Ok(())
