@@ -380,6 +380,44 @@ fn message_about_a_recall_or_a_return_neither_decides_nor_reads_the_payment() {
 }
 
 #[test]
+fn id_of_a_delivered_recall_names_no_payment() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let payment = build_pacs008(&build_payment(1, PAYEE, INSTANT));
+    assert_eq!(payer.send_transaction(&payment), "ACSP");
+    let content = format!(
+        "<Undrlyg><TxInf><CxlId>C1</CxlId>{}{}</TxInf></Undrlyg>",
+        format_uetr(1),
+        build_reason("CxlRsnInf", "DUPL")
+    );
+    let recall = build_investigation(
+        "camt.056.001.08",
+        "FIToFIPmtCxlReq",
+        [PAYER, PAYEE],
+        &content,
+    );
+    assert_eq!(payer.send_transaction(&recall), "ACTC");
+    let (delivered_recall, _) = payee.watch_messages("").nth(1).unwrap();
+    assert_eq!(delivered_recall.get_name(), "camt.056.001.09");
+    let original = format!(
+        "<OrgnlGrpInf><OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>",
+        delivered_recall.list_texts("Id")[0]
+    );
+    for message in [
+        build_decision(&original, "ACCP", ""),
+        build_status_request(&original),
+    ] {
+        let refusal = payee.post_message("", &message, 400);
+        assert!(
+            refusal
+                .get_text("RsnDesc")
+                .contains("does not identify the original")
+        );
+    }
+    assert_eq!(payer.send_transaction(&payment), "ACSP DUPL");
+}
+
+#[test]
 fn payments_of_two_banks_under_one_uetr_stay_apart() {
     let fixture = Fixture::start_cluster(4);
     let [first, second] = start_gateways(&fixture);

@@ -2,7 +2,7 @@
 
 use dimora_types::{Return, TransferKey};
 
-use super::{IncomingMessage, Source, get_text, start_document};
+use super::{IncomingMessage, Source, derive_entry_message_id, get_text, start_document};
 use crate::export::details_writer::DetailsWriter;
 use crate::export::transaction_details::derive_clearing_reference;
 use crate::export::transaction_status::MAX_INFORMATION_CHARACTERS;
@@ -60,8 +60,10 @@ impl Source<'_> {
                 start_document("camt.056.001.09", "FIToFIPmtCxlReq"),
             ),
         };
+        // A notice has a settled record too, so its id must not parse as a payment's `MsgId`.
+        let assignment_id = derive_entry_message_id(message_type, self.entry, self.owner);
         xml.add_element("Assgnmt", |xml| {
-            xml.add_text("Id", &self.format_message_id());
+            xml.add_text("Id", &assignment_id);
             xml.add_agent("Assgnr/Agt", self.counterparty);
             xml.add_agent("Assgne/Agt", self.owner);
             xml.add_text("CreDtTm", &format_time(self.entry.time));
