@@ -109,3 +109,7 @@ One run each, on another set of machines. Three of its nodes lost 3 to 4.4 cores
 Nodes 11, 7 and 3 lost 4.3, 4.4 and 3.3 cores. The others computed on 2.3 to 3.2 cores and had 2.1 to 4.0 idle. At 350,000/s a transfer costs a node 9.3 µs:
 `verify` 2.7, `banks` 1.4, `links` 1.2, `core` 0.9, `execute` 0.85, `seal` 0.85, the indexes and history 0.5, `commit` 0.4, `prepare` 0.35.
 No thread is over 41% busy, but `core` and `commit` wait for a processor as long as they run. Above 350,000/s the slow machines fall behind, and the loop of resends starts again.
+
+## Fewer votes, balanced verifiers and bounded queues
+
+**The questions.** Does the loop of resends end at 450,000/s, what do the longer intervals cost, and does 250,000/s hold for 30 minutes?
