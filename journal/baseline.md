@@ -54,3 +54,90 @@ for 301 to 328 against 306 to 314 CPU seconds. So the spread is the disk's. The 
 rounds with a timeline, both fell from about 850,000/s to about 250,000/s after 9 to 13 s, which fits the end of the disk's burst.
 2b13164 replaced the master in two runs, and 282d4e8 in none. Those two have no timeline. In the others, the master's lag peaked at 0.4 to 1.1 s
 on 2b13164 and at 0.4 to 0.5 s on 282d4e8. Six rounds can neither show nor exclude a regression, and the cause was not traced.
+
+## Figures of the manual up to release 0.2.0
+
+13 nodes on one virtual machine with 32 AMD EPYC processors and one disk.
+
+### Latency and throughput
+
+Each cell is the range of three runs of 20 s, on commit `2b13164`. Cores are those of all nodes together.
+
+| file, load factor | offered/s | per request | saved/s | p50, ms | p99, ms | cores | MiB per node |
+|---|---|---|---|---|---|---|---|
+| `reference`, 1 | 40,000 | 1 | all | 213–229 | 232–260 | 13.1–13.7 | 149–157 |
+| `performance/loopback`, 1 | 40,000 | 1 | all | 44–69 | 58–97 | 12.4–13.7 | 146–155 |
+| `performance/loopback-single`, 0.9 | 135,000 | 1 | 103,000–135,000 | 198–2,217 | 449–15,584 | 20.1–21.7 | 281–373 |
+| `performance/loopback-batched`, 0.72 | 504,000 | 100 | 310,000–443,000 | 69–98 | 2,501–14,616 | 10.6–13.3 | 336–383 |
+
+Other tenants took 2 to 4% of the host in two of the rounds. The third had the best latency of each row.
+
+- **One transfer per request.** The processors are the limit. 135,000/s was sustained in that round only.
+- **100 per request.** The shared disk is the limit, and 504,000/s was **not sustained**. With the data
+  in memory (`--dir /dev/shm/run`), where a sync is free, it was sustained in four runs of four, with a p99 of 52 to 56 ms.
+
+[The journal](baseline.md) compares these with earlier versions.
+
+### Cost of the fixes since b6509b0
+
+Five files ran alternately with commit `b6509b0`, three times each, on a machine of 32 cores that ran nothing else. The last four are in `scenarios/watchdog/`. Every request was answered.
+**`keep-full-lanes` missed its limit of 4,200 ms in every run of both commits**, and the other files passed. The generator's lateness at p99 was at most 4.4 ms, but 73 ms in one run of
+`keep-framing-bad-link` on `b6509b0`, and in `keep-full-lanes` 64–208 ms on `b6509b0` and 7–140 ms on `72e04ab`. Other tenants took about 4% of the host in the first round.
+
+| file | figure | `b6509b0` | `72e04ab` |
+|---|---|---|---|
+| `reference`, for 20 s | p50, ms | 216–228 | 213–244 |
+| | p99, ms | 236–294 | 233–276 |
+| | cores | 14.8–15.7 | 14.3–14.9 |
+| | MiB of the largest node | 218–275 | 233–236 |
+| `replace-kill` | replaced after, ms | 607–673 | 691–709 |
+| `replace-censor-quietest-payer-peak` | replaced after, ms | 1,451–1,527 | 1,520–1,540 |
+| `keep-framing-bad-link` | p50, ms | 379–668 | 396–401 |
+| | longest wait, ms | 652–1,653 | 1,101–1,284 |
+| `keep-full-lanes` | p50, ms | 494–750 | 319–402 |
+| | longest wait, ms | 4,295–11,600 | 5,060–10,427 |
+
+To show the cost of keeping ids for a second window, 4 nodes on loopback settled 20,000 transfers/s for 140 s with `id_window_s = 30`, three times alternately. A node's id log then had 39 MB
+on `b6509b0` and 64 MB on `ccf2179`, and its index 17 and 20 MB. One run of `ccf2179`, in which the generator was 3.7 s late, had 56 and 16 MB. The cost at a window of 7 days is computed, not measured.
+
+### One hour
+
+Each file ran once on this host, with one transfer per request: the first alone on commit `962931f`, and the
+second beside another cluster on `c7a9055`. Every transfer settled, and there was no replacement. The first
+**misses its limit** of 300 ms at p99, which an earlier commit met on [separate machines](separate-machines.md).
+It was above that in 245 of its seconds. Other tenants took 1.2% of the host on average.
+
+| file | transfers | p50, ms | p99, ms | longest, ms | peak MiB per node, first and last ten minutes |
+|---|---|---|---|---|---|
+| `performance/one-hour` | 143,992,641 | 216 | **310** | 893 | 246, 249 |
+| `watchdog/keep-one-hour` | 2,051,231 | 220 | 315 | 659 | 87, 153 |
+
+### Overload
+
+Banks offer twice what the host carries, and do not retry a refusal. The figures are from commit `2b13164`.
+
+| file | offered/s | per request | runs | saved/s | p99 |
+|---|---|---|---|---|---|
+| `performance/overload-single` | 270,000 | 1 | 3 | **112,000–117,000**, against the file's limit of 121,500 | 12–14 s |
+| `performance/overload-batched` | 1,200,000 | 100 | 6 | **264,000–478,000**, against 540,000 | 9–19 s |
+
+A node refuses at once, but the client library tries other nodes until its timeout of 10 s. With single
+transfers the load generators themselves run 4 to 8 s late. On commit `86d61fd`, 29 to 39% of those were refused.
+The ten busiest banks settled 31 to 48% of theirs, and those outside the busiest 100 over 99.9%. **Two of the six batched runs replaced a correct master**, once each. P4 permits that, but the file does not.
+A saturated host [can cause it](resends-under-overload.md#twice-the-capacity). Twice the *reference* load
+(`watchdog/keep-overload`) is served in full, with no replacement.
+
+### Roofline
+
+| stage | unit cost on an idle core | limit |
+|---|---|---|
+| network, certified cuts | seven one-way hops | p50 156 to 171 ms, by the master's region (computed) |
+| pacing and syncs | six group commits per transfer | p50 184 ms in the simulator, where processing is free |
+| bank signatures | 10 to 17 µs in batches, on 5 nodes | 3 cores at 40,000 requests/s, and 8 at 135,000 |
+| execution and indexes | 0.7 µs per transfer at 100 per request, on 13 nodes | 9 cores per million transfers/s |
+| agreement | independent of the load | about 6 cores in all; the four backups are about 3% of a node |
+| the shared disk | about 125 bytes per transfer, 13 times | about 600,000/s for 20 s, and 350,000/s for longer |
+
+When all 32 processors are busy, each unit cost about doubles. The unit costs come from the examples
+`signature_benchmark` in `dimora-types` and `benchmark` in `dimora-storage`. The disk took 2.2 to
+2.6 GB/s for 19 GB and then 0.5 to 0.7 GB/s, from 13 writers of `dd bs=1M oflag=dsync`.

@@ -9,7 +9,11 @@ bug has a `bug-*.md` entry. This entry lists what is open; `docs/known-issues.md
 | A new id resembles a rewrite | It has the bytes of one (`id-guards.md`) | `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | An id is reused within the window | Fixed if the settlement day differs. Otherwise it has the bytes of a retry (`reused-id-on-another-day.md`) | `text_id_with_only_another_creation_time_is_no_duplicate` |
 | Damage leaves a well-formed row | It has the bytes of an ordinary row (`one-reading.md`) | **none** |
-| A node without permission to prune lacks old blocks | Fetching them would fill small disks after the upgrade (`retention-rule.md`) | **none** |
+| A snapshot leaves a gap behind older blocks | Documented; a backup of the later blocks was not built | `node_with_a_permanent_gap_can_back_up_its_later_blocks` |
+| A route that grows limits the load; a key change after a slowdown | The one admission window always applies (`two-controllers.md`) | `longer_route_or_pause_refuses_nothing`, `known_issues/slow_key_change.rs` |
+| A JSON `reference` beside `RmtInf`; a message-level `Case`; the pause after an expired snapshot; votes from 1,024 blocks behind | Not attempted | **none** |
+| Four limits of a resumption, and the p99 beside `ledger watch` | `resumption.md`, `outcome-stream.md` | **none** |
+| Overload, outages, old ids in large requests, and the capacity with 500 million ids | `two-controllers.md`, `time-ordered-ids.md` | only the files of `scenarios/overload/` and `scenarios/large/` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bug-report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bug-fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bug-hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
@@ -44,7 +48,7 @@ bug has a `bug-*.md` entry. This entry lists what is open; `docs/known-issues.md
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bug-large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bug-slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
 | Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bug-overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
 | Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bug-starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
-| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bug-full-lanes.md`) | `hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound`, `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
+| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bug-full-lanes.md`) | `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
 | Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bug-stall-behind-the-backlog.md`). Without the allowance of `lag`, detection still takes 4.2 s (`bug-late-detection-on-busy-processors.md`). A budget of 3.3 s tolerates the pause, but gives a hostile primary a second more (`bug-slow-return-from-a-pause.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
 | Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bug-copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bug-cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
@@ -59,6 +63,26 @@ The expected failures of overload and outages with the real client are in `real-
 - While syncs take over 1 s, the rules of P3 count an accepted proposal as ordered, and `deadline` bounds its commit. In a slow cluster a block's 5 s count from when a voter held its digest (C23).
 - After an upgrade under a ledger time that is ahead, transfers with an expiry fail although the clocks are right again (C24).
 
+The work on speed, joining and resumption changed these. A model that wrote none of it listed them.
+
+| page | before | now |
+|---|---|---|
+| node.md | "A longer route or a pause limits nothing" | the window always applies, and opens again some round trips later |
+| node.md | a bank with nothing pending is exempt from the share; overload "spares small ones" | the least served bank goes first, and none is exempt |
+| node.md | a node refuses only at its limits | it also refuses every request while it executes 500 ms behind a quorum, and after 3 s without a certificate |
+| bank-guide.md | the client reports `overloaded` only at its timeout | it fails a request after 250 ms, so callers must retry or use `with_overload_retries` |
+| bank-guide.md | idle feeds poll one node, at most 40 times a second in all | they hold a query at 9 nodes, and ask each up to 40 times a second after a reservation |
+| guarantees.md | the loss of more than f disks stalls the ledger for good | the operators can resume it, which can roll back saved transfers |
+| guarantees.md | hostile nodes delay correct lanes only with 512 checks outstanding | a backlog of 50 ms suffices; the 1.3 s was not measured again |
+| threat-model.md | a stolen key can forge a checkpoint only for a node whose owner restores a hostile snapshot | also for a node that fetches one by itself |
+| protocol.md | a proposal every 10 ms; a group commit within 5 ms | 20 ms; 10 ms |
+| ledger.md | never more than 2,097,152 pending transfers | 3,145,728 |
+| storage.md | a checkpoint every 400,000 operations; pages are served at up to 20 MiB/s, with at most one extra checkpoint a minute | the interval grows with the pending transfers, and so does a restart; the two limits on pages are no longer stated |
+| operator-guide.md | 600 MiB in an overload | 1.2 GiB |
+| operator-guide.md | where all nodes prune, the steps to move a node keep the account history | they lose it, unless the owner also restores a whole backup; `status --history` can then fail for good |
+| guarantees.md | a hostile lane adds at most 131,072 operations or 32 MiB per second | or twice the busiest correct lane; up to three times the fixed figures with 4 large nodes |
+| threat-model.md | the client resends by 500 ms if its entry node holds a request | up to 3 s once f+1 nodes report slow receipts: the f hostile ones and one correct node |
+
 ## Seen once by a tester, and not traced
 
 - One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s.
@@ -68,14 +92,15 @@ The expected failures of overload and outages with the real client are in `real-
 - After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
 - `cluster update` refuses a file whose ACL gives its group nothing if the caller cannot keep that group. The file stays unchanged.
 - One of five overload runs replaced a correct primary under `lag`. Four nodes, each with the threads of a machine of 16 cores, shared three or four cores. One run with the default threads and one of 2d7b256 had none.
-- At 450,000/s offered, four nodes settle only 201,000 to 275,000/s, with no thread over 64% busy (`client-threads.md`).
+- On a host that lost several cores to other tenants, `loss/one-percent` had a p99 of 9,091 and 927 ms against its 600, with the generator 64 and 4 ms late. dcfd09f had 16,896 ms between them. It needs a quiet host.
+- An import of 400,000 undated text ids takes 13 to 15 s, against 9 to 10 s before the two controllers, and 5.1 s on 2d7b256.
 - One import took 21 s instead of 3 s on an overloaded host.
 
 ## Leads, by reading
 
 These have no test.
 
-- An operator's query that meets a damaged run of the id index is refused as not ready, and starts no rebuild.
+- `resume plan` trusts a node's oldest block when it leaves old blocks out of the base, although a snapshot can have left a gap after that block.
 - 2f+1 lists from only hostile and lagging nodes end the comparison of updates.
 - A peer that delays its handshake gets up to 20 s for each response in a repair. A peer link below about 1.7 kB/s closes as silent, since a TLS record has 16 KiB.
 - `--previous` is refused if the segment before the archived ones is damaged. With a snapshot it leaves older segments in the previous directory.
@@ -97,10 +122,25 @@ Each was judged by a model that did not write the change. The other checks that 
 | `a_not_found_from_before_the_upgrade_stays_final` no longer requires that a later attempt settles | that case, which is the expected failure `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks` |
 | `statement_names_a_usable_start_after_all_nodes_have_lost_their_history` retries its later period with new bounds | a period after the loss that is refused at first. The old test required one fixed bound to work at once, but the error no longer names such a bound |
 | the expected failures for a withholding note and for a count after an unknown label now require the payment (be030f2) | a row that is paid under `already paid by cheque`, or against `Aantal: 2`. Neither was fixed: `docs/files.md` now states both as the rule |
+| `longer_route_limits_the_load_for_a_few_round_trips_only` replaces three tests; `longer_route_or_pause_refuses_nothing` is an expected failure | any refusals in the first 12 round trips after a route grows; a route that grows in two steps |
+| `cold_primary_hands_over_before_it_is_replaced` is cold for 60 s, not 30 s | a handover that takes twice as long. No bank may wait 1 s meanwhile, as before |
+| `limit_that_does_not_shorten_the_delay_ends` | a route that grows more than 21 times (it was 52), and the last 1% of the load |
+| the service's model of an overload is gone; `load/real_clients/overload.rs` remains | a median queue over 150 ms, a longest one over 700 ms, and four times the capacity. Small banks may wait 1 s, and wait 0.96 s at twice the capacity |
+| the imitated banks meet the admission window only after it has shrunk, by a rule that no node runs | faults of the window and of its queue, in every simulator test without real banks |
+| `one_entry_node_cannot_relay_the_busy_bank` requires a wait of 0.5 s and a refusal, not 1 s | the bank exceeds one link by only an eighth, so the tests that this one controls would pass with two entry nodes |
+| `node_that_has_accepted_proposals_under_a_replaced_key_is_no_veto` slows its nodes from the start | the wait after a later slowdown, which is an expected failure |
+| `deleted_files.rs` leaves out `outcomes-*` | the deletion of such a file under a running node |
+| `index_model` takes no backup after its last block | a backup whose last block has no certificate |
+| `a_merge_in_an_outage_that_passes_every_probe_loses_no_history` counts only the history's runs | merges of the id index that end after that outage |
+| `a_pruned_ledger_gives_its_positions_and_its_later_transfers` lists all banks' transfers only from the nodes | rows that the same search omits, with a warning, on a pruned directory |
+| the procedure that moves a node fetches its snapshot | the restore of a snapshot as the operator's guide runs it |
 
 ## Seeds, planted bugs and scenarios
 
-Except for the coalition search, these commits have the final consensus, watchdog and ledger. Storage and the client changed between them. Each scenario ran once.
+Seeds 500000 to 511299 ran on four builds from 566451b to b9a5a21. One failed, and e8616af fixed it. 11 planted bugs of the core and the 4 whose edits changed are caught.
+**The other planted bugs, the coalition search, the fuzzers and most scenarios have not run since proposals went to 20 ms and the controllers were replaced.**
+
+The table is from release 0.2.0. Except for the coalition search, these commits have the final consensus, watchdog and ledger. Storage and the client changed between them. Each scenario ran once.
 
 | check | commit | result |
 |---|---|---|

@@ -113,3 +113,76 @@ No thread is over 41% busy, but `core` and `commit` wait for a processor as long
 ## Fewer votes, balanced verifiers and bounded queues
 
 **The questions.** Does the loop of resends end at 450,000/s, what do the longer intervals cost, and does 250,000/s hold for 30 minutes?
+
+A third set of machines, one run each. **It lost less to the hypervisor than the first two**, so only the rows of this table compare with each other.
+"Merged" is c75575f with the bounded queues of 5704496 before they were on main.
+
+| build | offered/s | p50, ms | p99, ms | longest | lateness | replacements |
+|---|---|---|---|---|---|---|
+| merged | 250,000 | 230–244 | 314–468 | 925 | 1–14 | 0 |
+| merged | 450,000 | 301–352 | 654–1,704 | 2,435 | 2–65 | 0 |
+| merged | 700,000 without retries; 439,000 are ordered | 840–965 | 3,922–10,020 | 10,189 | 22–89 | 0 |
+| merged | **250,000 for 30 minutes**: 450,365,930 transfers, all settled | 237–256 | 304–361 | 1,511 | 2–8 | 0 |
+| 566451b | **450,000 for 60 s** | 279–292 | 386–448 | 845 | 2–9 | 0 |
+| 2d7b256 | 160,000 | 246–269 | 335–522 | 699 | 1–11 | 0 |
+| 566451b | 450,000 for 60 s, time-ordered ids | 303–311 | 626–719 | 1,953 | 2–7 | 0 |
+| 2d7b256 | 250,000 | 271–311 | 402–683 | 1,098 | 4–65 | 0 |
+| 566451b | 550,000; about 400,000 settle per second, the ramp included | 833–985 | 11,919–14,944 | 17,225 | 10–35 | 0 |
+| 566451b | 150,000; one node is away for 60 s | 210–230 | 269–314 | 457 | 1–5 | 0 |
+
+**A surprise: 2d7b256 also carries 250,000/s for 20 s here**, where dcfd09f collapsed on the first set. The machines matter as much as a release does, and the largest
+bank of these runs has only 3% of the load, so 2d7b256's limits per bank and per lane do not bind. It was not run above that rate, nor for longer, and its filters leave memory after 100 s.
+So these runs do not give the ratio of the two capacities.
+
+In the 30 minutes no node passed 1,073 MiB, and a data directory stayed near 5 GB, with an id window of 120 s and pruning. Between 3 and 20 of the 1,800 seconds had a p99 over 500 ms
+at each of four banks' machines. The mean p50 of the last ten minutes was 1 to 11 ms above that of the first ten. The node that was away fetched a snapshot, and voted 8 s after it began to.
+
+| 566451b, 450,000/s | limit, half | half of the nodes | 90% | last | last nodes |
+|---|---|---|---|---|---|
+| received | 24 | 36 / 70 | 49 / 123 | 54 / 187 | 3 (24%), 7 (16%) |
+| stored | 24 | 45 / 85 | 64 / 213 | 84 / 351 | 7 (37%), 3 (21%) |
+| verified, of its verifiers | 24 | 41 / 76 | 59 / 152 | 59 / 152 | 3 (30%), 1 (18%) |
+| certified | 49 | 91 / 149 | 104 / 164 | 108 / 186 | 7 (22%), 10 (20%) |
+| proposed | 69 | 124 / 191 | 141 / 207 | 145 / 225 | 10 (26%), 7 (26%) |
+| committed | 128 | 213 / 286 | 226 / 303 | 235 / 404 | 7 (35%), 3 (15%) |
+| executed | 128 | 237 / 320 | 265 / 375 | 301 / 656 | 7 (44%), 3 (28%) |
+| f+1 replies at the entry node | 148 | 257 / 363 | | | |
+
+| state | of a machine |
+|---|---|
+| computing | 2.5 to 3.4 cores, or 6.6 µs per transfer: `verify` 0.86, `banks` 0.43, `links` 0.43, `execute` 0.29, `seal` 0.25, `core` 0.25, `commit` 0.15, `prepare` 0.11, the indexes and history 0.19 |
+| sending | 0.5 to 1.8 cores in the tunnel and the kernel; up to 1.3 of 2 Gbit/s |
+| on disk | 115 of 650 MB/s; a group commit is in flight for 31 to 68% of the time |
+| stolen | 0 to 3.1 cores |
+| waiting | 1.9 to 3.8 cores idle. No thread runs for over 35% of the time, yet ready threads wait for a core for 1.4 s per second |
+
+Nodes 7, 4 and 3 lost 3.1, 2.5 and 1.7 cores, and 7 and 3 were last. Nodes 10 and 11 see a proposal last because they are farthest from the primary.
+
+**450,000/s is half of the uplinks' limit, and its typical request takes 1.9 times the least time.**
+
+**The next question.** Does 9e6dd12, which narrows the window when the `banks` threads lag, keep 450,000/s, and does it help above that rate? What does 2d7b256 carry?
+
+A fourth set of machines, in the order of the runs, for 20 s each. There was no replacement.
+
+| build | offered/s | p50, ms | p99, ms | longest | lateness |
+|---|---|---|---|---|---|
+| a8f65e6, the machines' first run | 450,000 | 323–374 | 622–1,523 | 2,493 | 2–3 |
+| 566451b | 450,000 | 276–300 | 428–512 | 700 | 1–5 |
+| a8f65e6 | 450,000 | 272–281 | 491–552 | 1,001 | 1–4 |
+| 566451b | 450,000 | 279–300 | 390–474 | 831 | 1–4 |
+| a8f65e6 | 450,000 | 270–282 | 360–512 | 654 | 1–4 |
+| 566451b | 450,000 | 246–265 | 343–417 | 742 | 1–3 |
+| 2d7b256 | 350,000 | 257–307 | 436–878 | 1,362 | 6–102 |
+| a8f65e6 | 700,000 without retries; 539,000 settle per second, the ramp included | 755–915 | 3,497–10,025 | 10,230 | 3–30 |
+
+Each run was faster than the same build's previous one, so the order hides a small difference. a8f65e6 had the higher p99 in all three pairs.
+**2d7b256 carries 350,000/s here**, so with many small banks and for 20 s the gain in capacity is at most 1.5 times. Neither the collapse of dcfd09f at 250,000/s nor
+the capacity of 2d7b256 was run on the other's machines, so a regression in between is not excluded. A fair comparison needs one Zipf distribution over all 2,400 banks, and more than 100 s.
+
+## What stands in the way
+
+- **The slowest machines, at about 450,000 to 550,000/s, by the set of machines.** Every node executes every transfer, so that work cannot move. A machine that loses 3 cores and gives 1 to the tunnel has little more than the 3 that a node needs.
+  At 700,000/s offered, nodes 1, 4 and 3 lost 3.3, 2.9 and 2.1 cores and executed 0.4 s after the median, while the others still had 2 idle.
+- **Copies, above the capacity.** At 700,000/s the `banks` threads cost 1.0 cores instead of 0.5, and the banks' machines receive 470 Mbit/s for 50,000 receipts/s instead of 300 for 56,000. So less settles than at 450,000/s.
+- **Uneven lanes.** The busiest sends 1.3 Gbit/s at 450,000/s and the mean one about 0.7, so the uplink would bind near 700,000/s.
+- **Each of the six messages waits about 18 ms** beyond its link, for a sync, an interval or a core.
