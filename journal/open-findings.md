@@ -92,6 +92,7 @@ The work on speed, joining and resumption changed these. A model that wrote none
 - After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
 - `cluster update` refuses a file whose ACL gives its group nothing if the caller cannot keep that group. The file stays unchanged.
 - One of five overload runs replaced a correct primary under `lag`. Four nodes, each with the threads of a machine of 16 cores, shared three or four cores. One run with the default threads and one of 2d7b256 had none.
+- **`keep-full-lanes` got worse:** 11.2, 7.2 and 2.5 s on 6b12001, against 3.5, 1.5 and 2.1 s on 2d7b256, alternately on a quiet host. 9e6dd12 and d5f3475 then changed the controllers. The only other figure is 1.5 s, in one run of 14 s. The manual's figures for one host are of 6b12001.
 - On a host that lost several cores to other tenants, `loss/one-percent` had a p99 of 9,091 and 927 ms against its 600, with the generator 64 and 4 ms late. dcfd09f had 16,896 ms between them. It needs a quiet host.
 - An import of 400,000 undated text ids takes 13 to 15 s, against 9 to 10 s before the two controllers, and 5.1 s on 2d7b256.
 - One import took 21 s instead of 3 s on an overloaded host.
