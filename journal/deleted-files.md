@@ -1,7 +1,7 @@
 # Files that are deleted or replaced under a running node
 
 **Problem.** A deleted file stays usable through its handle, so the node noticed nothing until its next start. Two fixes
-had covered the id log alone, at checkpoints (`bug-deleted-id-log.md`, `bug-id-log-replaced-by-copy.md`). Still open were
+had covered the id log alone, at checkpoints (`bugs/deleted-id-log.md`, `bugs/id-log-replaced-by-copy.md`). Still open were
 a crash before that checkpoint, a history run, which the scrub read through its handle and so found intact, and every
 other kind: the journal, the active segment, id runs, the checkpoint and the identity.
 

@@ -21,7 +21,7 @@ Reading the rule as a hostile node gave three ways to pay twice. None was found 
 
 The invariant: a key is retained for as long as any ordered submission of it could still execute. A duplicate writes to the index only if its creation time is later than the first execution, so an ordinary resend costs no write. Case 3 needs a record without an outcome, which only carries the time. The price is that the index must let a newer record replace an older one; two-phase transfers need that anyway.
 
-What remains: a retry that was never ordered is invisible to the ledger, so nothing can extend its key. Rule version 3 [closes that](bug-held-retry.md) with a second window.
+What remains: a retry that was never ordered is invisible to the ledger, so nothing can extend its key. Rule version 3 [closes that](bugs/held-retry.md) with a second window.
 
 The same reading changed two other operations. A signed administration command uses up its number even when it fails, or a failed withdrawal could be replayed once there is cover. A payee's decision carries a creation time, or it could accept a later transfer that reuses the key.
 

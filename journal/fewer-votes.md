@@ -64,8 +64,8 @@ that need a number of blocks within a time run at 10 ms. A cold primary now take
 |---|---|---|
 | `hostile_lanes_that_fill_the_disks_...` | 4 of 8 at either interval | The rate limit's burst let two lanes put 1.3 s of writes into one group commit. It passes with the later pacing of acks |
 | `node_with_slow_links_recovers_from_a_bulk_file` | none of 8 at either interval | It no longer fails, so its earlier failure is not traced |
-| `stall_without_the_later_blocks_...` | 3 of 16 | `bug-lost-block-on-a-shorter-log.md` |
-| `full_links_replace_...` | 1 of 8, and 7 of 8 with acks every 10 ms | `bug-busiest-link-queue.md` |
+| `stall_without_the_later_blocks_...` | 3 of 16 | `bugs/lost-block-on-a-shorter-log.md` |
+| `full_links_replace_...` | 1 of 8, and 7 of 8 with acks every 10 ms | `bugs/busiest-link-queue.md` |
 | `primary_that_proves_one_tip_per_fetch_...` | 2 of 8 | The attacker built an invalid certificate from an ack that preceded its verification, and was replaced for lag |
 | `node_that_has_accepted_proposals_under_a_replaced_key_...` | 7 of 8, at 5.3 to 5.5 s against 5 | A node that slows down takes that for congested links, and lengthens its limits. There is no veto. The test also passed without the rule that it covers. Its nodes are now slow from the start, and it checks that the backups go on |
 

@@ -90,4 +90,4 @@ The nodes wrote 0.6 GB instead of 1.0 to 1.6, so the limit acted, but the waits 
 - A node with a light lane still refuses banks at four times a queue's target. Without that rule, a hostile lane full of uncertified
   bytes would make every correct lane look light, and switch admission control off.
 - The share of execution remains, since it bounds the first burst and the queue of a slow executor. The two could become one.
-- The gentle decrease did not converge on a starved host, and is gone (`bug-full-lanes.md`).
+- The gentle decrease did not converge on a starved host, and is gone (`bugs/full-lanes.md`).

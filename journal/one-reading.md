@@ -1,6 +1,6 @@
 # A CSV row is paid only if it has one reading
 
-**Problem.** A row may omit its last cells, so a damaged row can have exactly the header's width. `Inv,4711,1250` under `reference,amount,invoice no` paid 4711.00, and `1,b,10` joined to `2,b,20` paid 102.00 if the second payee fell in a name column. Each earlier fix named one more column or one more spelling (`bug-shifted-cells.md`, `bug-joined-short-rows.md`).
+**Problem.** A row may omit its last cells, so a damaged row can have exactly the header's width. `Inv,4711,1250` under `reference,amount,invoice no` paid 4711.00, and `1,b,10` joined to `2,b,20` paid 102.00 if the second payee fell in a name column. Each earlier fix named one more column or one more spelling (`bugs/shifted-cells.md`, `bugs/joined-short-rows.md`).
 
 **Rule.** `repairs.rs` reads the row again with cells joined into a text, or with a line end restored. A second reading whose payee is a member refuses the file, unless the decimals single out the row as written.
 

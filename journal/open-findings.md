@@ -1,7 +1,7 @@
 # Open findings
 
 Models tested each area anew, and then each group of fixes. **Nearly every tester found something, and most found a fault in a fix**, so expect more. Each fixed
-bug has a `bug-*.md` entry. This entry lists what is open; `docs/known-issues.md` and the threat model describe it for users. Every test in the table runs, and is expected to fail.
+bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.md` and the threat model describe it for users. Every test in the table runs, and is expected to fail.
 
 | finding | what was tried | test |
 |---|---|---|
@@ -14,46 +14,46 @@ bug has a `bug-*.md` entry. This entry lists what is open; `docs/known-issues.md
 | A JSON `reference` beside `RmtInf`; a message-level `Case`; the pause after an expired snapshot; votes from 1,024 blocks behind | Not attempted | **none** |
 | Four limits of a resumption, and the p99 beside `ledger watch` | `resumption.md`, `outcome-stream.md` | **none** |
 | Overload, outages, old ids in large requests, and the capacity with 500 million ids | `two-controllers.md`, `time-ordered-ids.md` | only the files of `scenarios/overload/` and `scenarios/large/` |
-| A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bug-report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
-| A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bug-fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
-| A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bug-hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
-| A conflict is `PDNG` | `BLCK` means frozen funds, and was undone (`bug-conflict-status.md`) | `transaction_status_alone_shows_that_a_conflict_is_final` |
-| Records of 96ac404 | No replay executes such a command; the state lacks the rest (`bug-unchecked-commands.md`) | `a_command_that_version_1_rejected_for_its_number_never_executes`, `a_colliding_reference_conflicts_with_a_version_1_record` |
-| A gradual clock error | Following it let an expired attempt settle under slow clocks (`bug-slow-clocks-expire-reservations.md`) | `ledger_time_follows_the_correction_of_a_gradual_error` |
-| Wrong clocks at the upgrade | An outage under slow clocks and corrected fast clocks give the same stamps. An exemption for the second paid twice, and was undone (`bug-not-found-before-the-upgrade.md`) | `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`, `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade` |
+| A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
+| A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bugs/fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
+| A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
+| A conflict is `PDNG` | `BLCK` means frozen funds, and was undone (`bugs/conflict-status.md`) | `transaction_status_alone_shows_that_a_conflict_is_final` |
+| Records of 96ac404 | No replay executes such a command; the state lacks the rest (`bugs/unchecked-commands.md`) | `a_command_that_version_1_rejected_for_its_number_never_executes`, `a_colliding_reference_conflicts_with_a_version_1_record` |
+| A gradual clock error | Following it let an expired attempt settle under slow clocks (`bugs/slow-clocks-expire-reservations.md`) | `ledger_time_follows_the_correction_of_a_gradual_error` |
+| Wrong clocks at the upgrade | An outage under slow clocks and corrected fast clocks give the same stamps. An exemption for the second paid twice, and was undone (`bugs/not-found-before-the-upgrade.md`) | `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`, `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade` |
 | A clock error beside an outage; a reservation under fast clocks | Two histories with different true times give one state | `an_entry_keeps_its_period_if_the_error_outlasts_it`, `a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed` |
 | More than f journals are lost | The stall is required; resuming from it is a feature | `ledger_resumes_after_the_loss_of_more_than_f_journals` |
-| f nodes have missed a key change | A lease covers fewer than f, and `admin submit` checks the rest for one change (`bug-early-revocation.md`) | `f_nodes_that_have_missed_the_key_replacement_sign_no_abandoned_proposal`, `node_that_is_cut_off_signs_no_abandoned_proposal_within_its_lease` |
-| Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bug-copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
-| A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bug-unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
-| A moved archive before a lost block | Only the hash chain proves its segments (`bug-archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
-| A second restore is refused needlessly | Not attempted: the restore does not read the archive (`bug-restore-drops-unarchived-segments.md`) | **none** |
-| A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bug-pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
-| A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bug-restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
-| A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bug-recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
-| A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bug-refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
-| A stale cluster file | Fixed for a client that gets a current correct node's list (`bug-stale-file-forks.md`, `bug-fork-beside-lagging-node.md`). No fix exists for an ended suspension (`bug-ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
-| A stale file times out beside a stalled node and a dead address | Ending the comparison at f+1 lists fixed it, but let a fork be stored in both variants, and was undone (`bug-fork-beside-lagging-node.md`) | `stale_file_is_updated_in_time_beside_a_stalled_list_and_a_dead_address` |
-| A false ledger that sends no update | Fixed while f+1 nodes accept connections and a correct one completes its handshake (`bug-false-ledger-without-updates.md`). Former addresses: read, not run | `false_ledger_without_updates_is_refused_if_no_correct_node_answers` |
-| Each node sends a stale client its own copy of the updates | `cluster update` asks again, and succeeds at 0.5 Mbit/s. Fewer copies were not attempted (`bug-updates-on-a-slow-downlink.md`) | `stale_client_receives_at_most_two_copies_of_its_updates` |
-| A bank's round trip of 2 s | Silence cannot be told from an outage within 3 s (`bug-distant-bank-gets-no-quorum.md`) | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum` |
-| A dead leader beside a round trip of 6 s | Half the wait of `unreachable` gave 30 s. Without it the limit is met, but each brief absence on slow links ends a view (`bug-dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
-| A slow primary beside late backups | Two other measures of the lag replaced it, and correct primaries too (`bug-slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
-| A slow primary between frequent slow syncs | The memory of slow syncs is cut to one sync. Without any, correct primaries are replaced (`bug-sudden-slow-syncs.md`) | `slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs` |
-| An onset of slow syncs before a proposal | Fixed up to 2.8 s. A later `request_age` also keeps a silent primary longer (`bug-onset-before-a-proposal.md`) | `syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view` |
-| Restarts after slow syncs beside a hostile node | Two other thresholds removed the replacements, but let a hostile node end a view beside one correct node's restart. A recovering or distant peer has the same effect, and leaving out the first was not attempted (`bug-restart-after-slow-syncs.md`) | `voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` |
-| A successor that starts late after a power loss; `keep-mixed-trouble` missed P4 on a saturated host | Delaying the new-view timeout for 2 s after a quorum returns kept it, but gives a hostile successor as long, and failed a test of that wait. The run's first replacement, under `lag` on congested links, was not traced (`bug-late-successor-after-a-restart.md`) | `successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown` |
-| Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bug-slow-voter-replaces-masters.md`, `bug-primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
-| Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bug-waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
-| A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bug-large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bug-slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
-| Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bug-overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
-| Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bug-starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
-| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bug-full-lanes.md`) | `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
-| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bug-stall-behind-the-backlog.md`). Without the allowance of `lag`, detection still takes 4.2 s (`bug-late-detection-on-busy-processors.md`). A budget of 3.3 s tolerates the pause, but gives a hostile primary a second more (`bug-slow-return-from-a-pause.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
-| Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bug-copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
-| More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bug-cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
-| A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bug-flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
-| A proposal per view is kept | A bound was run, and ended liveness (`bug-proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
+| f nodes have missed a key change | A lease covers fewer than f, and `admin submit` checks the rest for one change (`bugs/early-revocation.md`) | `f_nodes_that_have_missed_the_key_replacement_sign_no_abandoned_proposal`, `node_that_is_cut_off_signs_no_abandoned_proposal_within_its_lease` |
+| Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bugs/copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
+| A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bugs/unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
+| A moved archive before a lost block | Only the hash chain proves its segments (`bugs/archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
+| A second restore is refused needlessly | Not attempted: the restore does not read the archive (`bugs/restore-drops-unarchived-segments.md`) | **none** |
+| A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bugs/pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
+| A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bugs/restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
+| A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bugs/recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
+| A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bugs/refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
+| A stale cluster file | Fixed for a client that gets a current correct node's list (`bugs/stale-file-forks.md`, `bugs/fork-beside-lagging-node.md`). No fix exists for an ended suspension (`bugs/ended-suspension.md`) | `former_keys_cannot_fork_a_file_that_reaches_no_correct_node`, `a_file_continues_from_a_list_that_skips_a_pair_around_a_registration` |
+| A stale file times out beside a stalled node and a dead address | Ending the comparison at f+1 lists fixed it, but let a fork be stored in both variants, and was undone (`bugs/fork-beside-lagging-node.md`) | `stale_file_is_updated_in_time_beside_a_stalled_list_and_a_dead_address` |
+| A false ledger that sends no update | Fixed while f+1 nodes accept connections and a correct one completes its handshake (`bugs/false-ledger-without-updates.md`). Former addresses: read, not run | `false_ledger_without_updates_is_refused_if_no_correct_node_answers` |
+| Each node sends a stale client its own copy of the updates | `cluster update` asks again, and succeeds at 0.5 Mbit/s. Fewer copies were not attempted (`bugs/updates-on-a-slow-downlink.md`) | `stale_client_receives_at_most_two_copies_of_its_updates` |
+| A bank's round trip of 2 s | Silence cannot be told from an outage within 3 s (`bugs/distant-bank-gets-no-quorum.md`) | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum` |
+| A dead leader beside a round trip of 6 s | Half the wait of `unreachable` gave 30 s. Without it the limit is met, but each brief absence on slow links ends a view (`bugs/dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
+| A slow primary beside late backups | Two other measures of the lag replaced it, and correct primaries too (`bugs/slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
+| A slow primary between frequent slow syncs | The memory of slow syncs is cut to one sync. Without any, correct primaries are replaced (`bugs/sudden-slow-syncs.md`) | `slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs` |
+| An onset of slow syncs before a proposal | Fixed up to 2.8 s. A later `request_age` also keeps a silent primary longer (`bugs/onset-before-a-proposal.md`) | `syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view` |
+| Restarts after slow syncs beside a hostile node | Two other thresholds removed the replacements, but let a hostile node end a view beside one correct node's restart. A recovering or distant peer has the same effect, and leaving out the first was not attempted (`bugs/restart-after-slow-syncs.md`) | `voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` |
+| A successor that starts late after a power loss; `keep-mixed-trouble` missed P4 on a saturated host | Delaying the new-view timeout for 2 s after a quorum returns kept it, but gives a hostile successor as long, and failed a test of that wait. The run's first replacement, under `lag` on congested links, was not traced (`bugs/late-successor-after-a-restart.md`) | `successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown` |
+| Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bugs/slow-voter-replaces-masters.md`, `bugs/primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
+| Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bugs/waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
+| A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bugs/large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bugs/slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
+| Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bugs/overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
+| Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bugs/starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
+| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bugs/full-lanes.md`) | `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
+| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bugs/stall-behind-the-backlog.md`). Without the allowance of `lag`, detection still takes 4.2 s (`bugs/late-detection-on-busy-processors.md`). A budget of 3.3 s tolerates the pause, but gives a hostile primary a second more (`bugs/slow-return-from-a-pause.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
+| Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bugs/copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
+| More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bugs/cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
+| A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bugs/flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
+| A proposal per view is kept | A bound was run, and ended liveness (`bugs/proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
 
 The expected failures of overload and outages with the real client are in `real-clients-in-the-simulator.md`.
 
@@ -87,7 +87,7 @@ The work on speed, joining and resumption changed these. A model that wrote none
 
 - One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s.
 - With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane.
-- Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun. About 800 attempts did not repeat that (`bug-idle-ledger-lacks-evidence.md`).
+- Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun. About 800 attempts did not repeat that (`bugs/idle-ledger-lacks-evidence.md`).
 - With lasting syncs of 2.1 s a restarted node needed 26 s to vote, and two restarts 30 s apart stalled payments for 59 s.
 - After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
 - `cluster update` refuses a file whose ACL gives its group nothing if the caller cannot keep that group. The file stays unchanged.

@@ -17,4 +17,4 @@
 
 `replace-throttle-75-colluding` missed in three runs of three, and b6509b0 passed two of two. `replace-four-censors` took 4 to 6 s for each censor in the two runs with saturated cores, and 1.8 to 3.6 s otherwise. Both fit the excess latency, which lengthens the margins on a busy host; that was not confirmed. No run lost, doubled or reordered a transfer.
 
-The simulator's `scenario_limits` shows the stall, the late detection and the pause, as tests that are expected to fail. The cost of the stall is traced in `bug-stall-behind-the-backlog.md`. The other two are traced in `bug-late-detection-on-busy-processors.md` and `bug-slow-return-from-a-pause.md`.
+The simulator's `scenario_limits` shows the stall, the late detection and the pause, as tests that are expected to fail. The cost of the stall is traced in `bugs/stall-behind-the-backlog.md`. The other two are traced in `bugs/late-detection-on-busy-processors.md` and `bugs/slow-return-from-a-pause.md`.

@@ -3,7 +3,7 @@
 ## Problem
 
 Three of four nodes that were reinstalled while the fourth was down started a second ledger, and one account of
-1,000,000.00 settled 600,000.00 twice. `bug-second-ledger.md` has the earlier guards: a marker file, which a reinstall
+1,000,000.00 settled 600,000.00 twice. `bugs/second-ledger.md` has the earlier guards: a marker file, which a reinstall
 loses, and a date in the cluster file, which left 30 days open. A reinstall has exactly the inputs of the founding, so
 the founding needs one more input. `founding-hook.md` covers the core's side.
 

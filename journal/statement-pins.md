@@ -1,7 +1,7 @@
 # A statement's time bound is pinned to a sequence number
 
 **Problem.** A statement searched for its bounds by corrected time, and that time changes with later clock errors. Each fix
-for one error broke another (`bug-camt-chain-under-clock-errors.md`), because two histories with different true times can give one state.
+for one error broke another (`bugs/camt-chain-under-clock-errors.md`), because two histories with different true times can give one state.
 On four real nodes with shifted clocks, consecutive camt.053 statements of seven entries held:
 
 | the nodes' clocks | 2d7b256 | with pins |

@@ -2,7 +2,7 @@
 
 **Problem.** Counted by `use` paths followed through re-exports, 62 files of the crate were in one import cycle, even after the
 file names had moved to `layout.rs`. `ReadableState` had 16 public fields under one mutex. One struct ran eight tasks on one thread, so
-an archive that hung stopped the scrub, the repairs and SIGTERM (`bug-hung-archive-blocks-maintenance.md`).
+an archive that hung stopped the scrub, the repairs and SIGTERM (`bugs/hung-archive-blocks-maintenance.md`).
 
 **Cycles.** Two edges held nearly all of it together: the lowest error type named `VerifyError` in the verifier's main file, and the
 options named `Owner` in the file that inspects directories. With those, the space check and the backup's options in files of their own, and the

@@ -2,7 +2,7 @@
 
 **Problem.** A title's total, date or scale was compared only after a listed word. `Totaal: 12.00`, `15th February 2028` and `Amounts in lakhs` were paid against, and no list is complete.
 
-**Rule.** An amount is a number with a currency's decimals or beside a currency, and must be a sum of the rows. A day, a word and a later year are a future date. What follows "Amounts in" must be a currency, and a last plural after "in" is a unit. This reverses `bug-control-total.md`: a wrong payment now ranks above a refusal that `--ignore-column` lifts.
+**Rule.** An amount is a number with a currency's decimals or beside a currency, and must be a sum of the rows. A day, a word and a later year are a future date. What follows "Amounts in" must be a currency, and a last plural after "in" is a unit. This reverses `bugs/control-total.md`: a wrong payment now ranks above a refusal that `--ignore-column` lifts.
 
 ## Options
 
