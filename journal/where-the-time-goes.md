@@ -186,3 +186,8 @@ the capacity of 2d7b256 was run on the other's machines, so a regression in betw
 - **Copies, above the capacity.** At 700,000/s the `banks` threads cost 1.0 cores instead of 0.5, and the banks' machines receive 470 Mbit/s for 50,000 receipts/s instead of 300 for 56,000. So less settles than at 450,000/s.
 - **Uneven lanes.** The busiest sends 1.3 Gbit/s at 450,000/s and the mean one about 0.7, so the uplink would bind near 700,000/s.
 - **Each of the six messages waits about 18 ms** beyond its link, for a sync, an interval or a core.
+
+## One Zipf distribution over all banks
+
+**The questions.** The runs above gave the largest bank 3% of the load, and Zipf 1.2 over 2,400 banks gives it 22%. Do 250,000 and 450,000/s hold with that bank,
+and what does 2d7b256 carry with it? Does the watchdog catch a master at 0.75x, and a censor of one bank, within 3 s at 270,000/s? One host cannot offer these rates to 13 nodes.
