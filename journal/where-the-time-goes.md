@@ -191,3 +191,22 @@ the capacity of 2d7b256 was run on the other's machines, so a regression in betw
 
 **The questions.** The runs above gave the largest bank 3% of the load, and Zipf 1.2 over 2,400 banks gives it 22%. Do 250,000 and 450,000/s hold with that bank,
 and what does 2d7b256 carry with it? Does the watchdog catch a master at 0.75x, and a censor of one bank, within 3 s at 270,000/s? One host cannot offer these rates to 13 nodes.
+
+Eight machines play the banks. The largest bank has one to itself, and the other seven each have one of the next seven at its true share, beside 299 smaller ones.
+This fifth set of machines was the worst so far: three or four nodes lost 3 to 5 of their 8 cores in each run, **the master's primary among them**. One run each, 20 s, in this order.
+
+| build | offered/s | p50, ms | p99, ms | longest | lateness |
+|---|---|---|---|---|---|
+| 2eb2549, the machines' first run | 250,000 | 417–472 | 945–3,716 | 4,637 | 2–28 |
+| 2eb2549 | 250,000 | 333–381 | 642–862 | 1,754 | 1–48 |
+| 2d7b256 | 250,000 | 397–1,461 | 813–2,515 | 2,857 | 10–648 |
+| 2eb2549; the master orders 75%, and is replaced after 2.3 s | 270,000 | 263–301, at seven machines | 1,170–1,544 | 1,971 | 1–30 |
+| 2eb2549; the master holds one small bank, and is replaced after 1.7 s | 270,000 | 321–364 | 638–2,035 | 2,790 | 1–23 |
+| 2eb2549; 280,000 settle per second, the ramp included | 450,000 | 644–12,764 | 3,282–18,239 | 19,199 | 3–185 |
+| 2d7b256; 204,000 settle | 350,000 | 877–22,693 | 3,735–23,329 | 25,450 | 31–5,105 |
+
+**So the rows of the national peak do not hold on these machines with this bank.** Three causes show in the traces.
+
+- **A slow primary that the watchdog tolerates.** From a certificate to its proposal took 77 ms at the median and 235 ms at p99, against 24 on an idle machine. Under its successor the p50 was 70 ms lower.
+- **Uneven checks.** The primary's site verified 640 to 770 batches/s and the others 170 to 380. The starved primary was not relieved, and was the last verifier of 46% of the batches.
+- **A fixed limit.** At 450,000/s every healthy lane carried 32,000 to 34,000/s while its node had 2 to 4 idle cores. That is the 12 MiB of pending requests, divided by a latency that the slow machines had raised to 0.57 s.
