@@ -156,4 +156,4 @@ The table is from release 0.2.0. Except for the coalition search, these commits 
 
 No run lost, doubled or reordered a transfer. The long files still need a run on a quiet host. On 63c25a0 `keep-mixed-trouble`, with packet loss, broke P4 on three cores and passed on eight.
 In three alternating runs of `partition-for-minutes` beside other load, ccf2179 resumed after 0.6 to 1.1 s and b6509b0 after 0.5 to 0.7 s, and all passed.
-[Performance](../docs/performance.md#cost-of-the-fixes-since-b6509b0) has the cost of the fixes, and `scenarios-on-eight-cores.md` a comparison with b6509b0 on a busy host.
+`scenarios-on-eight-cores.md` has a comparison with b6509b0 on a busy host.

@@ -1,7 +1,7 @@
 # Separate machines
 
 On one host the nodes share processors and a disk with the banks, so it shows neither what a node
-needs nor how long a cluster stays stable. [The manual page](../docs/separate-machines.md) has the
+needs nor how long a cluster stays stable. [Another entry](figures-of-earlier-commits.md) has the
 method. Sets A and B are two groups of 13 four-core machines, each with its own 8-core machine for
 the banks. Saved/s is the mean from the third second to the end of the load. Latencies are in ms.
 Lateness is the generator's p99.

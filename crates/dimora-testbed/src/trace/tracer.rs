@@ -1,7 +1,15 @@
 //! Wraps a core without changing its behaviour, and records the times of its inputs and effects.
 //!
-//! An event is one line: the wall clock in microseconds, a kind, and numbers. `docs/testbed.md` lists
-//! the kinds.
+//! An event is one line: the wall clock in microseconds, a kind, and numbers.
+//!
+//! | kind | numbers |
+//! |---|---|
+//! | `sealed` | height in the node's lane, transfers |
+//! | `received`, `stored`, `verified`, `certified` | lane, height |
+//! | `proposed` | sender, slot of the master, each lane's height |
+//! | `committed`, `executed`, `replied` | block height |
+//! | `commit_started`, `commit_ended` | none; they enclose a group commit |
+//! | `progress` | sender, its uptime in ms |
 
 use std::fmt;
 use std::sync::Arc;
