@@ -45,6 +45,13 @@ impl Element {
         }
     }
 
+    pub fn get_text(&self) -> Option<&str> {
+        match self {
+            Self::Text(text) => Some(text),
+            _ => None,
+        }
+    }
+
     pub fn get_child(&self, name: &str) -> Option<&Self> {
         match self {
             Self::Group(children) => children.get(name),

@@ -47,7 +47,7 @@ struct Child {
 }
 
 impl Child {
-    /// `Dbtr` and `Cdtr` are parties in pacs.008, and agents in pacs.009.
+    /// Debtors and creditors are parties in pacs.008, and agents in pacs.009.
     fn select_type(&self, element: &Element) -> &'static str {
         match self.type_names.split_once('|') {
             Some((_, agent)) if element.get_child("FinInstnId").is_some() => agent,

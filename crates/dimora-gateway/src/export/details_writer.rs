@@ -27,9 +27,13 @@ impl<'a> DetailsWriter<'a> {
     }
 
     /// Removes the child `name`, which the caller writes.
-    pub fn take_child(&mut self, name: &str) -> Option<&'a Element> {
+    pub fn take_typed_child(&mut self, name: &str) -> Option<TypedElement<'a>> {
         let index = self.children.iter().position(|child| child.0 == name)?;
-        Some(self.children.remove(index).1)
+        Some(self.children.remove(index))
+    }
+
+    pub fn take_child(&mut self, name: &str) -> Option<&'a Element> {
+        self.take_typed_child(name).map(|child| child.1)
     }
 
     /// Writes every occurrence of each of the space-separated `names`. Returns false if there is none.

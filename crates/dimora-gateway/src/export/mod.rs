@@ -3,6 +3,7 @@
 mod csv;
 mod details_writer;
 mod incoming;
+mod remittance;
 mod statement;
 mod statement_export;
 mod status_report;

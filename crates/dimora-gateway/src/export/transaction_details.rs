@@ -1,7 +1,8 @@
 //! The `TxDtls` of a camt.053 entry: its references, parties, agents and remittance information.
 
-use dimora_types::{AccountEntry, Direction, EntryKind, hash_value};
+use dimora_types::{AccountEntry, Direction, EntryKind, Reference, hash_value};
 
+use super::remittance::{add_remittance, is_end_to_end_id};
 use super::xml::{XmlBuilder, format_compact_digest, format_compact_id};
 use crate::details::{
     CustomerDetails, Element, Group, TypedElement, list_child_elements, list_root_elements,
@@ -36,7 +37,7 @@ pub fn add_entry_details(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
     let root = details.map(CustomerDetails::select_valid_elements);
     let children = list_root_elements(root.as_deref().unwrap_or(const { &Group::new() }));
     xml.add_element("TxDtls", |xml| {
-        add_transaction(xml, resolved, &children);
+        add_transaction(xml, resolved, &children, &resolved.entry.reference);
         if let Some(details) = details {
             xml.add_supplementary_json(&details.to_json());
         }
@@ -45,19 +46,24 @@ pub fn add_entry_details(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
         children.iter().find(|it| it.0 == "UndrlygCstmrCdtTrf")
     {
         xml.add_element("TxDtls", |xml| {
-            add_transaction(xml, resolved, &list_child_elements(element, *type_name));
+            let children = list_child_elements(element, *type_name);
+            add_transaction(xml, resolved, &children, &Reference::EMPTY);
             xml.add_text("AddtlTxInf", name);
         });
     }
 }
 
-fn add_transaction(xml: &mut XmlBuilder, resolved: &ResolvedEntry, children: &[TypedElement<'_>]) {
+fn add_transaction(
+    xml: &mut XmlBuilder,
+    resolved: &ResolvedEntry,
+    children: &[TypedElement<'_>],
+    reference: &Reference,
+) {
     let entry = &resolved.entry;
     let find_child = |name: &&str| children.iter().find(|child| child.0 == *name).copied();
+    let payment_ids = find_child(&"PmtId").map(|it| it.1);
 
-    xml.add_element("Refs", |xml| {
-        add_references(xml, resolved, find_child(&"PmtId").map(|it| it.1))
-    });
+    xml.add_element("Refs", |xml| add_references(xml, resolved, payment_ids));
     if let Some((_, amount, type_name)) = find_child(&"InstdAmt") {
         xml.add_element("AmtDtls/InstdAmt", |xml| {
             add_child(xml, ("Amt", amount, type_name))
@@ -78,12 +84,12 @@ fn add_transaction(xml: &mut XmlBuilder, resolved: &ResolvedEntry, children: &[T
             (AGENT_NAMES.iter().filter_map(find_child)).for_each(|agent| add_child(xml, agent));
         });
     }
-    (["Purp", "RltdRmtInf", "RmtInf"]
-        .iter()
-        .filter_map(find_child))
-    .for_each(|child| add_child(xml, child));
-    if find_child(&"RmtInf").is_none() {
-        xml.add_text("RmtInf/Ustrd", entry.reference.as_str());
+    for name in ["Purp", "RltdRmtInf"] {
+        (children.iter().filter(|it| it.0 == name)).for_each(|child| add_child(xml, *child));
+    }
+    match find_child(&"RmtInf") {
+        Some(child) if is_end_to_end_id(reference, payment_ids) => add_child(xml, child),
+        remittance => add_remittance(xml, remittance, reference),
     }
     if let Some(tax) = find_child(&"Tax") {
         add_child(xml, tax);

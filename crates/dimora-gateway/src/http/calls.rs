@@ -41,6 +41,11 @@ impl WaitSeconds {
     }
 }
 
+pub fn report_not_found(key: TransferKey) -> TransferReport {
+    let result = TransferResult::new(TransferStatus::Unknown(UnknownReason::NotFound), 0);
+    TransferReport::from_result(key.id, &result)
+}
+
 impl Gateway {
     /// Must precede the request that finds `key` pending.
     pub fn start_wait(&self, key: TransferKey, wait: WaitSeconds) -> Option<OutcomeWait> {
@@ -148,12 +153,11 @@ impl Gateway {
         {
             answer = self.client().get_transfer(key).await?;
         }
-        let not_found = TransferResult::new(TransferStatus::Unknown(UnknownReason::NotFound), 0);
         let report = match &answer.value {
             Some(record) => {
                 TransferReport::from_outcome(key.id, &TransferOutcome::from_record(record))
             }
-            None => TransferReport::from_result(key.id, &not_found),
+            None => report_not_found(key),
         };
         Ok((report, answer))
     }

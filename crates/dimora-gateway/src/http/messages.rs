@@ -8,13 +8,14 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use dimora_client::read_wall_clock;
+use dimora_types::{Amount, TransferKey};
 use futures::StreamExt as _;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::Access;
 use super::batcher::SharedPermit;
-use super::calls::WaitSeconds;
+use super::calls::{WaitSeconds, report_not_found};
 use super::error::ApiError;
 use super::events::{FeedRequest, stream_events};
 use super::extract::Query;
@@ -101,7 +102,12 @@ pub async fn send_message(
         .into();
     let plan = message.plan_actions(&gateway.message_banks, gateway.instant_timeout);
     let plan = plan.await?;
-    let has_reads = (plan.iter()).any(|it| matches!(it.action, Action::ReadStatus(_)));
+    let has_reads = (plan.iter()).any(|it| {
+        matches!(
+            it.action,
+            Action::ReadStatus(_) | Action::ReadNoticeStatus(_)
+        )
+    });
     let concurrency = if has_reads {
         MAX_CONCURRENT_READ_COUNT
     } else {
@@ -139,12 +145,31 @@ async fn perform_action(
             report
         }
         Action::Resolve(key, decision) => gateway.resolve_transfer(key, decision, permit).await.0,
-        Action::ReadStatus(key) => match gateway.read_transfer(key, wait).await {
-            Ok((report, _)) => report,
-            Err(error) => TransferReport::from_error(key.id, &error),
-        },
+        Action::ReadStatus(key) => return read_status(gateway, key, wait, false).await,
+        Action::ReadNoticeStatus(key) => return read_status(gateway, key, wait, true).await,
     };
     TransactionStatus::from_report(&report)
+}
+
+/// `expects_notice` is true if the request names a recall or an answer, for which the status of
+/// a payment under `key` must not stand.
+async fn read_status(
+    gateway: &Gateway,
+    key: TransferKey,
+    wait: WaitSeconds,
+    expects_notice: bool,
+) -> TransactionStatus {
+    let (report, answer) = match gateway.read_transfer(key, wait).await {
+        Ok(result) => result,
+        Err(error) => {
+            return TransactionStatus::from_report(&TransferReport::from_error(key.id, &error));
+        }
+    };
+    match (answer.value).map(|record| record.details.amount == Amount::ZERO) {
+        Some(true) => TransactionStatus::from_notice_report(&report),
+        Some(false) if expects_notice => TransactionStatus::from_report(&report_not_found(key)),
+        _ => TransactionStatus::from_report(&report),
+    }
 }
 
 /// Turns every error of `POST /v1/messages` into an admi.002.

@@ -358,6 +358,11 @@ pub enum Problem {
          with the original's identifiers"
     )]
     UnidentifiedOriginal,
+    #[error(
+        "it does not identify the {0}; add the ClrSysRef of its pacs.002, or the payment's \
+         OrgnlUETR with the RtrId, CxlId or CxlStsId as OrgnlInstrId"
+    )]
+    UnidentifiedException(&'static str),
     #[error("OrgnlUETR is not that of the payment that was delivered as message {0:?}")]
     TwoOriginals(String),
     #[error(

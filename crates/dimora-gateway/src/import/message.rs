@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use dimora_client::read_wall_clock;
 use dimora_types::{
-    Amount, BankId, Currency, Decision, Label, MAX_REQUEST_TRANSFER_COUNT, RejectReason, Return,
-    Transfer, TransferId, TransferKey,
+    Amount, BankId, Currency, Decision, MAX_REQUEST_TRANSFER_COUNT, RejectReason, Return, Transfer,
+    TransferId, TransferKey,
 };
 use encoding_rs::{Encoding, UTF_8};
 use futures::{StreamExt as _, TryStreamExt as _};
@@ -22,7 +22,9 @@ use super::options::ImportOptions;
 use super::pacs::{InputKind, read_pacs};
 use super::payment_file::FileFormat;
 use super::submission::SubmissionError;
-use super::transaction::{Exception, ExceptionAction, ExceptionKind, InvalidPayment, Transaction};
+use super::transaction::{
+    Exception, ExceptionAction, ExceptionKind, InvalidPayment, Receiver, Transaction,
+};
 use super::transfer_builder::TransferBuilder;
 use crate::banks::BankResolver;
 use crate::redating::AmendableTransfer;
@@ -52,6 +54,8 @@ pub enum Action {
     Reject(Option<AmendableTransfer>, Rejection),
     Resolve(TransferKey, Decision),
     ReadStatus(TransferKey),
+    /// Reads the status of a recall or its answer.
+    ReadNoticeStatus(TransferKey),
 }
 
 /// Why a payment cannot be made as it is written.
@@ -151,6 +155,7 @@ impl IsoMessage {
         (builder.find_clashes(payments.map(|(it, _)| Ok(it)))).map_err(ImportError::from)?;
         let planner = Planner {
             builder,
+            own_bank: banks.client().bank().unwrap_or(NO_PAYEE),
             instant_timeout,
             default_currency: choose_default_currency(banks, &resolved).await?,
         };
@@ -184,7 +189,7 @@ fn find_transfer_id(transaction: &Transaction, position: u64) -> Option<(Transfe
         Transaction::Payment(it) => Some((it.instruction.id, Location::Transaction(position))),
         Transaction::Invalid(it) => Some((it.id?, Location::Transaction(position))),
         Transaction::Exception(it) => match &it.action {
-            ExceptionAction::Send(transfer) => Some((transfer.id, Location::Exception(position))),
+            ExceptionAction::Send(transfer) => Some((transfer.id.0, Location::Exception(position))),
             _ => None,
         },
     }
@@ -241,39 +246,40 @@ async fn find_exception_bank(
     }
     let delivered_payer =
         (exception.original_payer).filter(|_| exception.kind != ExceptionKind::Recall);
-    if exception.kind == ExceptionKind::StatusRequest {
+    if matches!(exception.action, ExceptionAction::ReadStatus) {
         let own_bank = banks.client().bank().unwrap_or(NO_PAYEE);
         return Ok(delivered_payer.unwrap_or(own_bank));
     }
-    let find_bank = async |alias: &Label| {
+    // A scheme addresses such messages to its clearing system, which is no member.
+    let mut expected = delivered_payer.map(|payer| ("original's payer", payer));
+    for Receiver { field, alias } in &exception.receivers {
         let bank = banks.find_bank_id(alias.as_str()).await;
         let alias = alias.clone();
-        bank.map_err(|source| SubmissionError::Lookup { alias, source })
-    };
-    let receiver = match &exception.receiver {
-        Some(alias) => Some((alias.clone(), find_bank(alias).await?)),
-        None => None,
-    };
-    // A scheme addresses such messages to its clearing system, which is no member.
-    let result = match (delivered_payer, receiver) {
-        (Some(payer), Some((alias, Some(bank)))) if bank != payer => Err(Problem::OtherAgent {
-            field: "the receiver".into(),
-            alias: alias.to_string(),
-            role: "original's payer",
-            expected: format!("bank {payer}"),
-        }),
-        (Some(bank), _) | (None, Some((_, Some(bank)))) => Ok(bank),
-        (None, Some((payee, None))) => Err(Problem::UnknownPayees {
-            payee,
-            others: Vec::new(),
-        }),
-        (None, None) => name_field("InstdAgt or Assgne", Err(Problem::Missing)),
-    };
-    Ok(result.map_err(refuse)?)
+        match (bank, expected) {
+            (Err(source), _) => return Err(SubmissionError::Lookup { alias, source }),
+            (Ok(Some(bank)), None) => expected = Some(("receiver", bank)),
+            (Ok(None), None) => Err(refuse(Problem::UnknownPayees {
+                payee: alias,
+                others: Vec::new(),
+            }))?,
+            (Ok(Some(bank)), Some((role, expected))) if bank != expected => {
+                Err(refuse(Problem::OtherAgent {
+                    field: (*field).into(),
+                    alias: alias.to_string(),
+                    role,
+                    expected: format!("bank {expected}"),
+                }))?
+            }
+            _ => {}
+        }
+    }
+    let bank = expected.map(|(_, bank)| bank).ok_or(Problem::Missing);
+    Ok(name_field("InstdAgt or Assgne", bank).map_err(refuse)?)
 }
 
 struct Planner {
     builder: TransferBuilder,
+    own_bank: BankId,
     instant_timeout: Duration,
     /// For a transfer that moves no money.
     default_currency: Currency,
@@ -317,13 +323,23 @@ impl Planner {
             payer: bank,
             id: original_id,
         };
+        let read_status = match exception.kind.is_notice() {
+            true => Action::ReadNoticeStatus,
+            false => Action::ReadStatus,
+        };
         let linked = match &exception.action {
-            ExceptionAction::ReadStatus => return Action::ReadStatus(key),
+            ExceptionAction::ReadStatus => return read_status(key),
+            ExceptionAction::ReadLinkedStatus(id) => {
+                return read_status(TransferKey {
+                    payer: self.own_bank,
+                    id: id.derive_transfer_id(bank),
+                });
+            }
             ExceptionAction::Resolve(decision) => return Action::Resolve(key, *decision),
             ExceptionAction::Send(linked) => linked,
         };
         let is_return = exception.kind == ExceptionKind::Return;
-        let mut transfer = self.build_empty_transfer(linked.derive_transfer_id(bank), bank);
+        let mut transfer = self.build_empty_transfer(linked.id.derive_transfer_id(bank), bank);
         transfer.return_of = Some(Return {
             original_id,
             reason: linked.reason,

@@ -49,6 +49,11 @@ impl ExceptionKind {
         Self::RecallAnswer,
     ];
 
+    /// Returns true for a message that the ledger carries as a transfer of zero.
+    pub fn is_notice(self) -> bool {
+        matches!(self, Self::Recall | Self::RecallAnswer)
+    }
+
     pub fn message_type(self) -> &'static str {
         match self {
             Self::Decision => "pacs.002",
@@ -62,15 +67,16 @@ impl ExceptionKind {
 
 /// One transaction of a message about earlier payments.
 pub struct Exception {
+    /// For a status request about a return, a recall or an answer, the kind of that message.
     pub kind: ExceptionKind,
     /// Its number in the input, from 1.
     pub position: u64,
-    /// The earlier payment.
+    /// The earlier payment, or the transfer that a status request names by its `ClrSysRef`.
     pub original_id: TransferId,
     /// Its payer, if `OrgnlMsgId` is one that a gateway has delivered.
     pub original_payer: Option<BankId>,
-    /// The bank to which the message is addressed.
-    pub receiver: Option<Label>,
+    /// The first is the bank to which the message is addressed. No other may name another member.
+    pub receivers: Vec<Receiver>,
     /// The checks that the sender is this bank.
     pub checks: Vec<AgentCheck>,
     /// The identifiers that its status repeats.
@@ -78,16 +84,24 @@ pub struct Exception {
     pub action: ExceptionAction,
 }
 
+/// One identifier in an address of a message.
+pub struct Receiver {
+    /// The agent's element.
+    pub field: &'static str,
+    pub alias: Label,
+}
+
 pub enum ExceptionAction {
     ReadStatus,
+    /// Reads the status of this bank's return, recall or answer.
+    ReadLinkedStatus(LinkedId),
     Resolve(Decision),
     Send(LinkedTransfer),
 }
 
 /// A return, or the notice that carries a recall or its answer.
 pub struct LinkedTransfer {
-    /// See [`Self::derive_transfer_id`].
-    pub id: TransferId,
+    pub id: LinkedId,
     /// The returned amount. For a notice, the original's amount if the message has it.
     pub money: Option<Money>,
     pub reason: ReasonCode,
@@ -95,10 +109,14 @@ pub struct LinkedTransfer {
     pub details: String,
 }
 
-impl LinkedTransfer {
+/// Derives from the original's id and the own identifier of a return, a recall or an answer.
+#[derive(Clone, Copy)]
+pub struct LinkedId(pub TransferId);
+
+impl LinkedId {
     /// Two banks can pay under one id, so the id that is sent depends on the receiver too.
-    pub fn derive_transfer_id(&self, receiver: BankId) -> TransferId {
-        let namespace = Uuid::from_bytes(self.id.0);
+    pub fn derive_transfer_id(self, receiver: BankId) -> TransferId {
+        let namespace = Uuid::from_bytes(self.0.0);
         Uuid::new_v5(&namespace, receiver.0.to_string().as_bytes()).into()
     }
 }

@@ -30,6 +30,7 @@ mod ledger_watch;
 mod links;
 mod lost_directories;
 mod margin;
+mod message_elements;
 mod message_fixture;
 mod messages;
 mod moves;

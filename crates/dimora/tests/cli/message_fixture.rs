@@ -8,9 +8,11 @@ use std::process::{Command, Stdio};
 use dimora_client::read_wall_clock;
 use dimora_gateway::time::format_time;
 
-use crate::fixture::format_id;
+use crate::fixture::{Fixture, format_id};
 use crate::gateway_fixture::{Gateway, read_body};
 
+pub const PAYER: &str = "DIMOZZ01";
+pub const PAYEE: &str = "DIMOZZ02";
 pub const INSTANT: &str = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>";
 
 #[derive(Debug, PartialEq)]
@@ -90,6 +92,13 @@ impl Gateway {
         status
     }
 
+    #[track_caller]
+    pub fn expect_refusal(&self, body: &str, cause: &str) {
+        let refusal = self.post_message("", body, 400);
+        assert_eq!(refusal.get_text("RjctgPtyRsn"), "invalid_message");
+        assert!(refusal.get_text("RsnDesc").contains(cause), "{refusal:?}");
+    }
+
     /// Returns each message with its cursor.
     pub fn watch_messages(&self, query: &str) -> impl Iterator<Item = (Document, String)> + use<> {
         let events = self.watch_events(&format!("/v1/messages{query}"), &[]);
@@ -101,6 +110,14 @@ impl Gateway {
             (document, cursor)
         })
     }
+}
+
+pub fn start_gateways(fixture: &Fixture) -> [Gateway; 2] {
+    // No test depends on the machine's speed to meet a deadline.
+    [1, 2].map(|bank| {
+        let options = format!("--key banks/bank-{bank}.key --instant-timeout 10m");
+        Gateway::start_with_options(fixture, &options)
+    })
 }
 
 pub fn build_agent(name: &str, bank: &str) -> String {
@@ -137,11 +154,7 @@ pub fn build_pacs008(transactions: &str) -> String {
 
 /// Returns the element by which an answer names the delivered `payment`.
 pub fn build_original_group(payment: &Document) -> String {
-    format!(
-        "<OrgnlGrpInf><OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>{}</OrgnlMsgNmId></OrgnlGrpInf>",
-        payment.get_text("MsgId"),
-        payment.get_name()
-    )
+    format_original_group(payment.get_text("MsgId"), payment.get_name())
 }
 
 pub fn build_reason(name: &str, code: &str) -> String {
@@ -183,4 +196,38 @@ pub fn build_investigation(name: &str, root: &str, banks: [&str; 2], content: &s
 
 pub fn format_uetr(number: u32) -> String {
     format!("<OrgnlUETR>{}</OrgnlUETR>", format_id(number))
+}
+
+/// Returns a camt.056 from the payer, with `content` after its assignment.
+pub fn build_recall_message(content: &str) -> String {
+    build_investigation(
+        "camt.056.001.08",
+        "FIToFIPmtCxlReq",
+        [PAYER, PAYEE],
+        content,
+    )
+}
+
+/// Returns a camt.056 whose one transaction has the `CxlId` `C1`.
+pub fn build_recall(original: &str) -> String {
+    let reason = build_reason("CxlRsnInf", "DUPL");
+    build_recall_message(&format!(
+        "<Undrlyg><TxInf><CxlId>C1</CxlId>{original}{reason}</TxInf></Undrlyg>"
+    ))
+}
+
+/// Returns a camt.029 from the payee, with `content` after its assignment.
+pub fn build_recall_answer(content: &str) -> String {
+    build_investigation(
+        "camt.029.001.09",
+        "RsltnOfInvstgtn",
+        [PAYEE, PAYER],
+        content,
+    )
+}
+
+pub fn format_original_group(message_id: &str, message_name: &str) -> String {
+    format!(
+        "<OrgnlGrpInf><OrgnlMsgId>{message_id}</OrgnlMsgId><OrgnlMsgNmId>{message_name}</OrgnlMsgNmId></OrgnlGrpInf>"
+    )
 }

@@ -7,17 +7,6 @@ use crate::fixture::{Fixture, format_id, wait_until};
 use crate::gateway_fixture::Gateway;
 use crate::message_fixture::*;
 
-const PAYER: &str = "DIMOZZ01";
-const PAYEE: &str = "DIMOZZ02";
-
-fn start_gateways(fixture: &Fixture) -> [Gateway; 2] {
-    // No test depends on the machine's speed to meet a deadline.
-    [1, 2].map(|bank| {
-        let options = format!("--key banks/bank-{bank}.key --instant-timeout 10m");
-        Gateway::start_with_options(fixture, &options)
-    })
-}
-
 #[test]
 fn each_transaction_has_its_own_final_status_and_reaches_the_payee_once() {
     let fixture = Fixture::start_cluster(4);
@@ -119,9 +108,7 @@ fn message_that_cannot_be_carried_out_gets_admi002_and_pays_nothing() {
             "NOBANKXX",
         ),
     ] {
-        let refusal = payer.post_message("", &body, 400);
-        assert_eq!(refusal.get_text("RjctgPtyRsn"), "invalid_message");
-        assert!(refusal.get_text("RsnDesc").contains(cause), "{refusal:?}");
+        payer.expect_refusal(&body, cause);
     }
     let refusal = payer.post_message("?wait_s=61", &valid, 400);
     assert!(
@@ -207,16 +194,7 @@ fn recall_is_refused_and_then_answered_by_returns_that_never_exceed_the_payment(
         "<OrgnlGrpInf>{}</OrgnlGrpInf><OrgnlEndToEndId>E1</OrgnlEndToEndId>",
         report.get_text("OrgnlGrpInf")
     );
-    let content = format!(
-        "<Undrlyg><TxInf><CxlId>C1</CxlId>{original}{}</TxInf></Undrlyg>",
-        build_reason("CxlRsnInf", "DUPL")
-    );
-    let recall = build_investigation(
-        "camt.056.001.08",
-        "FIToFIPmtCxlReq",
-        [PAYER, PAYEE],
-        &content,
-    );
+    let recall = build_recall(&original);
     assert_eq!(payer.send_transaction(&recall), "ACTC");
     assert_eq!(payer.send_transaction(&recall), "ACTC DUPL");
     let (recall, _) = payee_feed.next().unwrap();
@@ -229,12 +207,7 @@ fn recall_is_refused_and_then_answered_by_returns_that_never_exceed_the_payment(
         "<Sts><Conf>RJCR</Conf></Sts><CxlDtls><TxInfAndSts><CxlStsId>S1</CxlStsId>{original}{}</TxInfAndSts></CxlDtls>",
         build_reason("CxlStsRsnInf", "CUST")
     );
-    let refusal = build_investigation(
-        "camt.029.001.09",
-        "RsltnOfInvstgtn",
-        [PAYEE, PAYER],
-        &content,
-    );
+    let refusal = build_recall_answer(&content);
     assert_eq!(payee.send_transaction(&refusal), "ACTC");
     let (refusal, _) = payer_feed.next().unwrap();
     assert_eq!(
@@ -363,18 +336,10 @@ fn message_about_a_recall_or_a_return_neither_decides_nor_reads_the_payment() {
     let payment = build_pacs008(&build_payment(1, PAYEE, INSTANT));
     assert_eq!(payer.send_transaction(&payment), "ACSP");
     for name in ["camt.056.001.09", "pacs.004.001.09"] {
-        let original = format!(
-            "<OrgnlGrpInf><OrgnlMsgId>X</OrgnlMsgId><OrgnlMsgNmId>{name}</OrgnlMsgNmId></OrgnlGrpInf>{}",
-            format_uetr(1)
-        );
+        let original = format_original_group("X", name) + &format_uetr(1);
         let decision = build_decision(&original, "ACCP", &build_agent("InstdAgt", PAYER));
-        for (gateway, message) in [
-            (&payee, decision),
-            (&payer, build_status_request(&original)),
-        ] {
-            let refusal = gateway.post_message("", &message, 400);
-            assert!(refusal.get_text("RsnDesc").contains("must be a payment"));
-        }
+        payee.expect_refusal(&decision, "must be a payment");
+        payer.expect_refusal(&build_status_request(&original), "does not identify the");
     }
     assert_eq!(payer.send_transaction(&payment), "ACSP DUPL");
 }
@@ -385,34 +350,16 @@ fn id_of_a_delivered_recall_names_no_payment() {
     let [payer, payee] = start_gateways(&fixture);
     let payment = build_pacs008(&build_payment(1, PAYEE, INSTANT));
     assert_eq!(payer.send_transaction(&payment), "ACSP");
-    let content = format!(
-        "<Undrlyg><TxInf><CxlId>C1</CxlId>{}{}</TxInf></Undrlyg>",
-        format_uetr(1),
-        build_reason("CxlRsnInf", "DUPL")
-    );
-    let recall = build_investigation(
-        "camt.056.001.08",
-        "FIToFIPmtCxlReq",
-        [PAYER, PAYEE],
-        &content,
-    );
+    let recall = build_recall(&format_uetr(1));
     assert_eq!(payer.send_transaction(&recall), "ACTC");
     let (delivered_recall, _) = payee.watch_messages("").nth(1).unwrap();
     assert_eq!(delivered_recall.get_name(), "camt.056.001.09");
-    let original = format!(
-        "<OrgnlGrpInf><OrgnlMsgId>{}</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>",
-        delivered_recall.list_texts("Id")[0]
-    );
+    let original = format_original_group(delivered_recall.list_texts("Id")[0], "pacs.008.001.08");
     for message in [
         build_decision(&original, "ACCP", ""),
         build_status_request(&original),
     ] {
-        let refusal = payee.post_message("", &message, 400);
-        assert!(
-            refusal
-                .get_text("RsnDesc")
-                .contains("does not identify the original")
-        );
+        payee.expect_refusal(&message, "does not identify the original");
     }
     assert_eq!(payer.send_transaction(&payment), "ACSP DUPL");
 }

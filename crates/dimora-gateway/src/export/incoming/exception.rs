@@ -1,8 +1,9 @@
 //! An incoming return as pacs.004, and a recall or its answer as camt.056 or camt.029.
 
-use dimora_types::{Return, TransferKey};
+use dimora_types::{ReasonCode, Return, TransferKey};
 
-use super::{IncomingMessage, Source, derive_entry_message_id, get_text, start_document};
+use super::{IncomingMessage, Source, derive_entry_message_id, get_child_text, start_document};
+use crate::details::Element;
 use crate::export::details_writer::DetailsWriter;
 use crate::export::transaction_details::derive_clearing_reference;
 use crate::export::transaction_status::MAX_INFORMATION_CHARACTERS;
@@ -32,24 +33,33 @@ impl Source<'_> {
         self.finish_message("pacs.004", writer)
     }
 
+    /// Writes the reasons in the details. One more precedes them with the code that the ledger has
+    /// and the transfer's reference, unless that would add nothing.
     fn write_reason(&self, writer: &mut DetailsWriter<'_>, name: &'static str, return_of: Return) {
-        if writer.write_children(name) {
-            return;
+        let code = return_of.reason.as_str();
+        let has_code = |reason: &Element| {
+            let get_code = |kind| get_child_text(reason.get_child("Rsn"), kind);
+            return_of.reason == ReasonCode::UNSPECIFIED
+                || get_code("Cd").or(get_code("Prtry")) == Some(code)
+        };
+        let reasons = (self.valid_root.get(name)).map_or(&[][..], Element::list_occurrences);
+        let reference: Vec<_> = self.entry.reference.as_str().chars().collect();
+        if !reference.is_empty() || !reasons.iter().any(has_code) {
+            writer.xml.add_element(name, |xml| {
+                xml.add_text("Rsn/Cd", code);
+                xml.add_text("AddtlInf", self.get_details_error());
+                for line in reference.chunks(MAX_INFORMATION_CHARACTERS) {
+                    xml.add_text("AddtlInf", &String::from_iter(line));
+                }
+            });
         }
-        writer.xml.add_element(name, |xml| {
-            xml.add_text("Rsn/Cd", return_of.reason.as_str());
-            xml.add_text("AddtlInf", self.get_details_error());
-            let reference: Vec<_> = self.entry.reference.as_str().chars().collect();
-            for line in reference.chunks(MAX_INFORMATION_CHARACTERS) {
-                xml.add_text("AddtlInf", &String::from_iter(line));
-            }
-        });
+        writer.write_children(name);
     }
 
     /// Returns a camt.056, or a camt.029 if the details have a cancellation status.
     pub(super) fn build_notice(&self, return_of: Return) -> IncomingMessage {
         let original_id = return_of.original_id;
-        let status = get_text(self.valid_root.get("TxCxlSts"));
+        let status = self.valid_root.get("TxCxlSts").and_then(Element::get_text);
         let (message_type, mut xml) = match status {
             Some(_) => (
                 "camt.029",
@@ -78,7 +88,8 @@ impl Source<'_> {
             writer.write_children(ORIGINAL_IDS);
             (writer.xml).add_text("OrgnlClrSysRef", &format_compact_id(original_id));
             writer.xml.add_uetr("OrgnlUETR", original_id);
-            writer.write_children("TxCxlSts CxlStsRsnInf OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
+            writer.write_children("TxCxlSts CxlStsRsnInf RsltnRltdInf");
+            writer.write_children("OrgnlIntrBkSttlmAmt OrgnlIntrBkSttlmDt");
         } else {
             writer.xml.open_element("Undrlyg");
             writer.xml.open_element("TxInf");
@@ -87,7 +98,9 @@ impl Source<'_> {
                 payer: self.counterparty.id,
                 id: original_id,
             };
-            let original_name = get_text(writer.take_child("OrgnlMsgNmId"));
+            let original_name = writer
+                .take_child("OrgnlMsgNmId")
+                .and_then(Element::get_text);
             writer.xml.add_element("OrgnlGrpInf", |xml| {
                 xml.add_text("OrgnlMsgId", &format_message_id(key));
                 xml.add_text("OrgnlMsgNmId", original_name.unwrap_or("NOTPROVIDED"));

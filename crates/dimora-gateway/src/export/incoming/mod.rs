@@ -99,14 +99,7 @@ fn derive_entry_message_id(message_type: &str, entry: &AccountEntry, owner: &Ban
 }
 
 fn get_child_text<'a>(parent: Option<&'a Element>, name: &str) -> Option<&'a str> {
-    get_text(parent?.get_child(name))
-}
-
-fn get_text(element: Option<&Element>) -> Option<&str> {
-    match element? {
-        Element::Text(text) => Some(text),
-        _ => None,
-    }
+    parent?.get_child(name)?.get_text()
 }
 
 /// An entry of a transfer between `owner` and `counterparty`.

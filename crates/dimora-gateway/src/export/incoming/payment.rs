@@ -1,9 +1,11 @@
 //! An incoming payment as pacs.008 or pacs.009.
 
-use dimora_types::EntryKind;
+use dimora_types::{EntryKind, Reference};
 
 use super::{IncomingMessage, Source, get_child_text};
+use crate::details::Element;
 use crate::export::details_writer::DetailsWriter;
+use crate::export::remittance::{add_remittance, is_end_to_end_id};
 use crate::export::transaction_details::derive_clearing_reference;
 
 const PREVIOUS_AGENTS: &str = "PrvsInstgAgt1 PrvsInstgAgt1Acct PrvsInstgAgt2 PrvsInstgAgt2Acct \
@@ -52,24 +54,42 @@ impl Source<'_> {
         if is_customer_payment {
             self.write_customers(&mut writer);
         } else {
-            writer.write_agent("Dbtr", self.counterparty);
-            writer.write_children("DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct");
-            writer.write_agent("Cdtr", self.owner);
-            writer.write_children("CdtrAcct Purp");
+            self.write_banks(&mut writer);
         }
         // pacs.009 has no structured remittance information.
         let is_structured =
             (writer.find_child("RmtInf")).is_some_and(|it| it.get_child("Strd").is_some());
-        let has_remittance =
-            (is_customer_payment || !is_structured) && writer.write_children("RmtInf");
-        if !has_remittance && get_id("EndToEndId") != Some(entry.reference.as_str()) {
-            writer
-                .xml
-                .add_text("RmtInf/Ustrd", entry.reference.as_str());
-        }
+        let remittance = (is_customer_payment || !is_structured)
+            .then(|| writer.take_typed_child("RmtInf"))
+            .flatten();
+        let reference = match is_end_to_end_id(&entry.reference, payment_ids) {
+            true => &Reference::EMPTY,
+            false => &entry.reference,
+        };
+        add_remittance(&mut writer.xml, remittance, reference);
         writer.write_children("UndrlygCstmrCdtTrf");
         writer.xml.close_element();
         self.finish_message(message_type, writer)
+    }
+
+    fn write_banks(&self, writer: &mut DetailsWriter<'_>) {
+        if writer.is_agent("UltmtDbtr") {
+            writer.write_children("UltmtDbtr");
+        }
+        writer.write_agent("Dbtr", self.counterparty);
+        writer.write_children("DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct");
+        writer.write_agent("Cdtr", self.owner);
+        writer.write_children("CdtrAcct");
+        if writer.is_agent("UltmtCdtr") {
+            writer.write_children("UltmtCdtr");
+        }
+        // pacs.009 lacks these two codes.
+        let is_for_customer = |it| matches!(get_child_text(Some(it), "Cd"), Some("CHQB" | "HOLD"));
+        let instructions = self.valid_root.get("InstrForCdtrAgt");
+        if !(instructions.into_iter().flat_map(Element::list_occurrences)).any(is_for_customer) {
+            writer.write_children("InstrForCdtrAgt");
+        }
+        writer.write_children("Purp");
     }
 
     fn write_customers(&self, writer: &mut DetailsWriter<'_>) {
@@ -78,7 +98,10 @@ impl Source<'_> {
                 writer.xml.add_element(name, |_| {});
             }
         };
-        writer.write_children("UltmtDbtr InitgPty");
+        if !writer.is_agent("UltmtDbtr") {
+            writer.write_children("UltmtDbtr");
+        }
+        writer.write_children("InitgPty");
         write_party(writer, "Dbtr");
         writer.write_children("DbtrAcct");
         writer.write_agent("DbtrAgt", self.counterparty);
@@ -86,7 +109,11 @@ impl Source<'_> {
         writer.write_agent("CdtrAgt", self.owner);
         writer.write_children("CdtrAgtAcct");
         write_party(writer, "Cdtr");
-        writer.write_children("CdtrAcct UltmtCdtr InstrForCdtrAgt");
+        writer.write_children("CdtrAcct");
+        if !writer.is_agent("UltmtCdtr") {
+            writer.write_children("UltmtCdtr");
+        }
+        writer.write_children("InstrForCdtrAgt");
         (writer.xml).add_text("InstrForNxtAgt/InstrInf", self.get_details_error());
         writer.write_children("Purp RgltryRptg Tax RltdRmtInf");
     }

@@ -14,7 +14,7 @@ pub struct ControlTotals {
     /// See [`convert_to_sum_units`].
     sum: u128,
     currencies: Vec<Currency>,
-    /// An amount was invalid, so there is no sum to compare.
+    /// An amount was invalid or absent, so there is no sum to compare.
     has_invalid_amount: bool,
 }
 
@@ -32,15 +32,15 @@ impl ControlTotals {
         Ok(money)
     }
 
-    pub fn check_header(&self, header: &Fields) -> Result<(), ImportError> {
+    pub fn check_block(&self, block: &Fields, message_id: &str) -> Result<(), ImportError> {
         let (count, sum) = (self.transaction_count.to_string(), format_sum(self.sum));
         let sums = SUM_PATHS.iter().filter(|_| !self.has_invalid_amount);
         let mut totals = std::iter::once(("NbOfTxs", &count)).chain(sums.map(|path| (*path, &sum)));
-        let result = totals.try_for_each(|(path, actual)| match header.get_field(path) {
+        let result = totals.try_for_each(|(path, actual)| match block.get_field(path) {
             Some(declared) => name_field(path, self.check_total(declared, actual)),
             None => Ok(()),
         });
-        result.map_err(|problem| problem.at(Location::Message(header.get_text("MsgId").into())))
+        result.map_err(|problem| problem.at(Location::Message(message_id.into())))
     }
 
     fn check_total(&self, declared: &Field, actual: &str) -> Result<(), Problem> {
@@ -68,7 +68,7 @@ fn parse_number(text: &str) -> Result<String, Problem> {
     })
 }
 
-pub fn parse_amount(field: &Field) -> Result<Money, Problem> {
+fn parse_amount(field: &Field) -> Result<Money, Problem> {
     let code = name_field("Ccy", field.currency.as_ref().ok_or(Problem::Missing))?;
     let currency = code.trim().parse()?;
     let amount = Amount::parse_positive(&parse_number(&field.text)?, currency)?;

@@ -3,7 +3,7 @@
 use dimora_types::MAX_DETAILS_BYTES;
 
 use crate::details::{CustomerDetails, Element, Group};
-use crate::import::error::Problem;
+use crate::import::error::{Problem, name_field};
 
 /// These say how the transaction settles or which one it concerns, and may differ when it is sent again.
 const SETTLEMENT_NAMES: [&str; 17] = [
@@ -24,6 +24,17 @@ const SETTLEMENT_NAMES: [&str; 17] = [
     "InstgAgt",
     "InstdAgt",
     "PmtSgntr",
+];
+
+/// A message or an original group may state these once for all of its transactions.
+const INHERITED_NAMES: [&str; 7] = [
+    "Case",
+    "RslvdCase",
+    "GrpCxlId",
+    "OrgnlGrpCxlId",
+    "RtrRsnInf",
+    "CxlRsnInf",
+    "CxlStsRsnInf",
 ];
 
 #[derive(Default)]
@@ -67,6 +78,58 @@ impl DetailsCollector {
             self.byte_count += text.len();
         }
         element.add_to_group(&mut self.groups[depth - 1], name);
+    }
+
+    /// The payee tells a pacs.009 from a pacs.008 by an agent as the debtor or the creditor, so
+    /// this adds a placeholder if both are empty.
+    pub fn mark_transfer_between_banks(&mut self) {
+        let is_party = |name: &String| name == "Dbtr" || name == "Cdtr";
+        if !self
+            .groups
+            .first()
+            .is_some_and(|it| it.keys().any(is_party))
+        {
+            self.add_element("Dbtr/FinInstnId/Othr/Id", Some("NOTPROVIDED"), None);
+            for path in ["Dbtr/FinInstnId/Othr", "Dbtr/FinInstnId", "Dbtr"] {
+                self.add_element(path, None, None);
+            }
+        }
+    }
+
+    /// Returns details whose only element is `name`, with these details as its children.
+    pub fn into_child(self, name: &str) -> Self {
+        let children = self.groups.into_iter().next().unwrap_or_default();
+        let mut root = Group::new();
+        Element::Group(children).add_to_group(&mut root, name);
+        Self {
+            groups: vec![root],
+            byte_count: self.byte_count,
+        }
+    }
+
+    /// Adds the elements that an enclosing block states for its transactions. Its reasons follow
+    /// the transaction's own, and any other element must agree with the transaction's.
+    pub fn inherit_elements(&mut self, block: &Self) -> Result<(), Problem> {
+        if block.byte_count > MAX_DETAILS_BYTES {
+            return Err(Problem::DetailsTooLarge);
+        }
+        self.groups.resize_with(1, Group::new);
+        let root = &mut self.groups[0];
+        for name in INHERITED_NAMES {
+            let element = block.groups.first().and_then(|group| group.get(name));
+            let own_element = root.get(name).cloned();
+            for item in element.into_iter().flat_map(Element::list_occurrences) {
+                match &own_element {
+                    Some(own) if own.list_occurrences().contains(item) => {}
+                    Some(_) if !name.ends_with("RsnInf") => {
+                        let reason = "the message has two different ones for this transaction";
+                        return name_field(name, Err(Problem::RefusedElement(reason)));
+                    }
+                    _ => item.clone().add_to_group(root, name),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the canonical JSON, or `None` if the transaction has nothing but settlement elements.

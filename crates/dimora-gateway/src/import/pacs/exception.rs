@@ -1,18 +1,21 @@
 //! Reads the transactions of a message about earlier payments: a decision, a status request, a
 //! return, a recall or its answer.
 
-use dimora_types::{BankId, Decision, ReasonCode, Timestamp, TransferId};
+use dimora_types::{Decision, ReasonCode, Timestamp, TransferId};
 
 use super::application_header::ApplicationHeader;
-use super::control_totals::{ControlTotals, parse_amount};
+use super::control_totals::ControlTotals;
+use super::details::DetailsCollector;
 use super::fields::Fields;
+use super::original::{Original, find_original};
 use super::parties::Blocks;
 use crate::import::dates::{DateKind, TimeRange};
-use crate::import::error::{Problem, name_field};
+use crate::import::error::{ImportError, Problem, name_field};
 use crate::import::instruction::OriginalIds;
 use crate::import::text_id::check_identifier;
-use crate::import::transaction::{Exception, ExceptionAction, ExceptionKind, LinkedTransfer};
-use crate::message_id::parse_message_id;
+use crate::import::transaction::{
+    Exception, ExceptionAction, ExceptionKind, LinkedId, LinkedTransfer,
+};
 
 /// The statuses by which a payee says that it will credit its customer.
 const ACCEPTING_STATUSES: [&str; 5] = ["ACCP", "ACSC", "ACSP", "ACCC", "ACWP"];
@@ -42,34 +45,72 @@ impl ExceptionKind {
 }
 
 pub struct ExceptionMessage<'a> {
-    pub kind: ExceptionKind,
+    kind: ExceptionKind,
     /// Such as `pacs.004.001.09`.
-    pub name: String,
-    pub application_header: &'a ApplicationHeader,
+    name: String,
+    application_header: &'a ApplicationHeader,
     /// `GrpHdr` or `Assgnmt`.
-    pub header: Fields,
+    header: Fields,
     /// The `Sts` of a camt.029.
-    pub status: Fields,
-    /// The original messages that are named outside the transactions.
-    pub groups: Vec<Fields>,
-    pub totals: ControlTotals,
-    pub now: Timestamp,
+    status: Fields,
+    /// The `CtrlData` of a camt.056.
+    control_data: Fields,
+    /// The `Case` or `RslvdCase` of all transactions.
+    case: DetailsCollector,
+    totals: ControlTotals,
+    now: Timestamp,
 }
 
-impl ExceptionMessage<'_> {
+impl<'a> ExceptionMessage<'a> {
+    pub fn new(
+        kind: ExceptionKind,
+        name: String,
+        application_header: &'a ApplicationHeader,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            kind,
+            name,
+            application_header,
+            header: Fields::default(),
+            status: Fields::default(),
+            control_data: Fields::default(),
+            case: DetailsCollector::default(),
+            totals: ControlTotals::default(),
+            now,
+        }
+    }
+
+    /// Takes the block `name`, which applies to all transactions.
+    pub fn set_header_block(&mut self, name: &str, fields: Fields) -> Result<(), Problem> {
+        match name {
+            "Sts" => self.status = fields,
+            "CtrlData" => self.control_data = fields,
+            "Case" | "RslvdCase" => self
+                .case
+                .inherit_elements(&fields.details.into_child(name))?,
+            _ if self.get_message_id().is_empty() => self.header = fields,
+            _ => return Err(Problem::UnexpectedElement),
+        }
+        Ok(())
+    }
+
+    pub fn check_control_totals(&self) -> Result<(), ImportError> {
+        let message_id = self.get_message_id();
+        self.totals.check_block(&self.header, message_id)?;
+        self.totals.check_block(&self.control_data, message_id)
+    }
+
+    /// `group` is the block outside the transaction that names its original message.
     pub fn add_transaction(
         &mut self,
         mut fields: Fields,
+        group: &Fields,
         position: u64,
     ) -> Result<Exception, Problem> {
-        let no_group = Fields::default();
-        let group = match (fields.get_text("OrgnlGrpInf/OrgnlMsgId"), &self.groups[..]) {
-            ("", [group]) => group,
-            ("", [_, _, ..]) => return name_field("OrgnlGrpInf", Err(Problem::Missing)),
-            (id, groups) => {
-                (groups.iter().find(|it| it.get_text("OrgnlMsgId") == id)).unwrap_or(&no_group)
-            }
-        };
+        if self.get_message_id().is_empty() {
+            return name_field("MsgId", Err(Problem::Missing));
+        }
         let get_group_text = |name| match fields.get_child_text("OrgnlGrpInf/", name) {
             "" => group.get_text(name).to_owned(),
             text => text.to_owned(),
@@ -83,19 +124,27 @@ impl ExceptionMessage<'_> {
             has_uetr: true,
             content: String::new(),
         };
-        let (original_id, original_payer) = self.find_original(&fields, &original)?;
+        let Original {
+            id: original_id,
+            payer: original_payer,
+            kind,
+            linked_id,
+        } = find_original(self.kind, &fields, &original)?;
         let blocks = Blocks {
             application_header: &self.application_header.fields,
             group_header: &self.header,
             transaction: &fields,
         };
-        let (receiver, checks) = blocks.find_receiver(match self.kind {
+        let (receivers, checks) = blocks.find_receivers(match kind {
             ExceptionKind::Recall => "OrgnlTxRef/CdtrAgt",
             _ => "OrgnlTxRef/DbtrAgt",
         })?;
         let reason = self.read_reason([&fields, group])?;
         let (reported_ids, action) = match self.kind {
-            ExceptionKind::StatusRequest => (original, ExceptionAction::ReadStatus),
+            ExceptionKind::StatusRequest => match linked_id {
+                Some(id) => (original, ExceptionAction::ReadLinkedStatus(id)),
+                None => (original, ExceptionAction::ReadStatus),
+            },
             ExceptionKind::Decision => {
                 let decision = read_decision(&fields, group, reason)?;
                 (original, ExceptionAction::Resolve(decision))
@@ -110,62 +159,20 @@ impl ExceptionMessage<'_> {
                         None,
                     );
                 }
-                let transfer = self.build_transfer(fields, &own_ids, original_id, reason)?;
+                let transfer = self.build_transfer(fields, group, &own_ids, original_id, reason)?;
                 (own_ids, ExceptionAction::Send(transfer))
             }
         };
         Ok(Exception {
-            kind: self.kind,
+            kind,
             position,
             original_id,
             original_payer,
-            receiver,
+            receivers,
             checks,
             reported_ids,
             action,
         })
-    }
-
-    fn find_original(
-        &self,
-        fields: &Fields,
-        original: &OriginalIds,
-    ) -> Result<(TransferId, Option<BankId>), Problem> {
-        // Such a message has the UETR of a payment, whose status and decision are not its own.
-        let is_named = |kind: &ExceptionKind| {
-            (kind.message_type()).eq_ignore_ascii_case(original.get_message_type())
-        };
-        if ExceptionKind::ALL.iter().any(is_named) {
-            let code = original.message_name.clone();
-            let reason = "the original must be a payment. A return, a recall or an answer needs no \
-                          acknowledgement, and sending it again gives its status";
-            return name_field("OrgnlMsgNmId", Err(Problem::RefusedCode { code, reason }));
-        }
-        let uetr = match fields.get_text("OrgnlUETR") {
-            "" => None,
-            text => {
-                let id = text.parse().map_err(|_| Problem::InvalidUuid(text.into()));
-                Some(name_field("OrgnlUETR", id)?)
-            }
-        };
-        // In a return, `ClrSysRef` is the return's own reference.
-        let reference_path = match self.kind {
-            ExceptionKind::Decision | ExceptionKind::StatusRequest => "ClrSysRef",
-            _ => "OrgnlClrSysRef",
-        };
-        let stated_id = uetr.or(fields.get_text(reference_path).parse().ok());
-        let can_derive = !original.message_id.is_empty()
-            && !original.message_name.is_empty()
-            && original.list_identifiers() != [""; 3];
-        match (parse_message_id(&original.message_id), stated_id) {
-            (Some(key), _) if uetr.is_some_and(|id| id != key.id) => {
-                Err(Problem::TwoOriginals(original.message_id.clone()))
-            }
-            (Some(key), _) => Ok((key.id, Some(key.payer))),
-            (None, Some(id)) => Ok((id, None)),
-            (None, None) if can_derive => Ok((original.derive_id(0, false), None)),
-            (None, None) => Err(Problem::UnidentifiedOriginal),
-        }
     }
 
     /// Returns the first reason of the first of `blocks` that has one.
@@ -201,7 +208,7 @@ impl ExceptionMessage<'_> {
         Ok(own_ids)
     }
 
-    pub fn get_message_id(&self) -> &str {
+    fn get_message_id(&self) -> &str {
         match self.header.get_text("MsgId") {
             "" => self.header.get_text("Id"),
             id => id,
@@ -211,6 +218,7 @@ impl ExceptionMessage<'_> {
     fn build_transfer(
         &mut self,
         mut fields: Fields,
+        group: &Fields,
         own_ids: &OriginalIds,
         original_id: TransferId,
         reason: Option<ReasonCode>,
@@ -218,20 +226,22 @@ impl ExceptionMessage<'_> {
         let money = if self.kind == ExceptionKind::Return {
             Some(self.totals.add_amount(&fields, "RtrdIntrBkSttlmAmt")?)
         } else {
-            self.totals.transaction_count += 1;
-            let amount = fields.get_field("OrgnlIntrBkSttlmAmt").map(parse_amount);
-            name_field("OrgnlIntrBkSttlmAmt", amount.transpose())?
+            let amount = self.totals.add_amount(&fields, "OrgnlIntrBkSttlmAmt");
+            (fields.get_field("OrgnlIntrBkSttlmAmt").map(|_| amount)).transpose()?
+        };
+        let mut details = fields.take_details(&self.header);
+        details.inherit_elements(&group.details)?;
+        details.inherit_elements(&self.case)?;
+        let shared_status = match group.get_text("GrpCxlSts") {
+            "" => self.status.get_text("Conf"),
+            status => status,
         };
         // The receiver tells an answer from a recall by this element.
-        match (
-            self.kind,
-            fields.get_text("TxCxlSts"),
-            self.status.get_text("Conf"),
-        ) {
+        match (self.kind, fields.get_text("TxCxlSts"), shared_status) {
             (ExceptionKind::RecallAnswer, "RJCR" | "PDCR" | "ACCR", _) => {}
-            (ExceptionKind::RecallAnswer, "", code @ ("RJCR" | "PDCR" | "CNCL")) => {
+            (ExceptionKind::RecallAnswer, "", code @ ("RJCR" | "PDCR" | "ACCR" | "CNCL")) => {
                 let code = if code == "CNCL" { "ACCR" } else { code };
-                fields.details.add_element("TxCxlSts", Some(code), None);
+                details.add_element("TxCxlSts", Some(code), None);
             }
             (ExceptionKind::Return | ExceptionKind::Recall, "", _) => {}
             (_, code, _) => {
@@ -247,11 +257,11 @@ impl ExceptionMessage<'_> {
             fields.parse_settlement_date(&self.header, false, self.now)?,
         ]);
         Ok(LinkedTransfer {
-            id: own_ids.derive_linked_id(original_id, self.totals.transaction_count),
+            id: LinkedId(own_ids.derive_linked_id(original_id, self.totals.transaction_count)),
             money,
             reason: reason.unwrap_or(ReasonCode::UNSPECIFIED),
             dates,
-            details: fields.details.into_json()?.unwrap_or("{}".into()),
+            details: details.into_json()?.unwrap_or("{}".into()),
         })
     }
 }

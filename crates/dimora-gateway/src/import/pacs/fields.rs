@@ -33,7 +33,7 @@ pub struct Fields {
     fields: Vec<Field>,
     /// The values that identify the customers, each with its party's element.
     customer_values: Vec<(&'static str, String)>,
-    /// It is empty for a header.
+    /// It is empty for the headers of a payment.
     pub details: DetailsCollector,
     input_kind: InputKind,
     /// True if the local instrument is `INST`.
@@ -61,6 +61,18 @@ impl Fields {
             .iter()
             .find(is_match)
             .map_or("", |field| &field.text)
+    }
+
+    /// Removes and returns the details, with the `CtgyPurp` of this block or else of `header`.
+    pub fn take_details(&mut self, header: &Self) -> DetailsCollector {
+        let mut details = std::mem::take(&mut self.details);
+        if let Some((path, text)) =
+            (self.category_purpose.as_ref()).or(header.category_purpose.as_ref())
+        {
+            details.add_element(path, Some(text), None);
+            details.add_element("CtgyPurp", None, None);
+        }
+        details
     }
 
     pub fn iter_customer_values(&self) -> impl Iterator<Item = (&str, &str)> {
@@ -122,7 +134,7 @@ impl Fields {
         {
             self.customer_values.push((party, text.to_owned()));
         }
-        if block.is_payment() || block == Block::ExceptionTransaction {
+        if !matches!(block, Block::ApplicationHeader | Block::GroupHeader) {
             self.details.add_element(path, text, currency.as_deref());
         }
         if let (Some(path @ ("CtgyPurp/Cd" | "CtgyPurp/Prtry")), Some(text)) =

@@ -108,12 +108,9 @@ impl<'a> Message<'a> {
         Money { amount, currency }: Money,
         original: &OriginalIds,
     ) -> Result<Payment, Problem> {
-        let mut details = std::mem::take(&mut fields.details);
-        let category_purpose =
-            (fields.category_purpose.as_ref()).or(self.header.category_purpose.as_ref());
-        if let Some((path, text)) = category_purpose {
-            details.add_element(path, Some(text), None);
-            details.add_element("CtgyPurp", None, None);
+        let mut details = fields.take_details(&self.header);
+        if original.get_message_type() == "pacs.009" {
+            details.mark_transfer_between_banks();
         }
         let (fields, mut original) = (&fields, original.clone());
         let (path, reference) = REFERENCE_PATHS
@@ -229,6 +226,6 @@ impl<'a> Message<'a> {
     }
 
     pub fn check_control_totals(&self) -> Result<(), ImportError> {
-        self.totals.check_header(&self.header)
+        (self.totals).check_block(&self.header, self.header.get_text("MsgId"))
     }
 }

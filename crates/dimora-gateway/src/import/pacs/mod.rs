@@ -10,8 +10,10 @@ mod customers;
 mod details;
 mod envelope;
 mod exception;
+mod exception_blocks;
 mod fields;
 mod message;
+mod original;
 mod parties;
 mod schema;
 mod xml_events;
@@ -23,7 +25,8 @@ use dimora_types::Timestamp;
 use self::application_header::ApplicationHeader;
 use self::envelope::Envelope;
 use self::exception::ExceptionMessage;
-use self::fields::{Fields, read_fields};
+use self::exception_blocks::ExceptionReader;
+use self::fields::read_fields;
 use self::message::Message;
 pub use self::schema::InputKind;
 use self::schema::{Block, UNKNOWN_ELEMENT, find_message_type};
@@ -38,8 +41,6 @@ const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     // The root of pacs.009 up to version 03.
     ("FinInstnCdtTrf", "pacs.009", Block::Pacs009Transaction),
 ];
-
-const MAX_ORIGINAL_GROUP_COUNT: usize = 64;
 
 struct PacsReader<'a, R, F> {
     events: XmlEventReader<R>,
@@ -194,66 +195,15 @@ where
     /// Like [`Self::read_message`], for a message about earlier payments.
     fn read_exception_message(&mut self, kind: ExceptionKind) -> Result<(), ImportError> {
         let events = &mut self.events;
-        let root_length = events.get_path().len();
         self.unused_header = None;
         let type_check = self.header.check_message_type(kind.message_type());
         type_check.map_err(|problem| problem.at(events.get_location()))?;
-        let mut message = ExceptionMessage {
-            kind,
-            name: (events.get_message_name().unwrap_or(kind.message_type())).to_owned(),
-            application_header: &self.header,
-            header: Fields::default(),
-            status: Fields::default(),
-            groups: Vec::new(),
-            totals: Default::default(),
-            now: self.now,
+        let name = (events.get_message_name().unwrap_or(kind.message_type())).to_owned();
+        let reader = ExceptionReader {
+            message: ExceptionMessage::new(kind, name, &self.header, self.now),
+            accept: &mut self.accept,
+            transaction_count: &mut self.transaction_count,
         };
-        let first_count = self.transaction_count;
-        let mut add_transaction = |message: &mut ExceptionMessage<'_>, fields| {
-            self.transaction_count += 1;
-            let position = self.transaction_count;
-            let result = match message.get_message_id() {
-                "" => name_field("MsgId", Err(Problem::Missing)),
-                _ => message.add_transaction(fields, position),
-            };
-            let exception = result.map_err(|problem| problem.at(Location::Exception(position)))?;
-            (self.accept)(Transaction::Exception(exception)).map(|()| position)
-        };
-        let mut last_position = first_count;
-        while let Some(event) = events.read_event()? {
-            let path = &events.get_path()[root_length..];
-            let name = path
-                .trim_start_matches("/Undrlyg")
-                .trim_start_matches("/CxlDtls");
-            let read_block = |events: &mut _, block| read_fields(events, block, InputKind::Message);
-            match (event, name) {
-                (XmlEvent::End { .. }, _) if path.is_empty() => break,
-                (XmlEvent::End { .. }, _) => {}
-                // Each `Undrlyg` or `CxlDtls` has its own original message.
-                (_, "") => message.groups.clear(),
-                (_, "/GrpHdr" | "/Assgnmt") if message.get_message_id().is_empty() => {
-                    message.header = read_block(events, Block::ExceptionHeader)?;
-                }
-                (_, "/Sts") => message.status = read_block(events, Block::ExceptionHeader)?,
-                (_, "/Case" | "/RslvdCase" | "/CtrlData") => {
-                    read_block(events, Block::ExceptionHeader)?;
-                }
-                (_, "/OrgnlGrpInf" | "/OrgnlGrpInfAndSts" | "/OrgnlGrpInfAndCxl")
-                    if message.groups.len() < MAX_ORIGINAL_GROUP_COUNT =>
-                {
-                    (message.groups).push(read_block(events, Block::ExceptionHeader)?);
-                }
-                (_, "/TxInf" | "/TxInfAndSts") => {
-                    let fields = read_block(events, Block::ExceptionTransaction)?;
-                    last_position = add_transaction(&mut message, fields)?;
-                }
-                _ => return Err(Problem::RefusedElement(UNKNOWN_ELEMENT).at(events.get_location())),
-            }
-        }
-        // A delivered message has one payment, so its `MsgId` alone can stand for that.
-        if last_position == first_count {
-            add_transaction(&mut message, Fields::default())?;
-        }
-        message.totals.check_header(&message.header)
+        reader.read_blocks(events)
     }
 }

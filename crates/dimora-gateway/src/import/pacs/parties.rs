@@ -6,6 +6,7 @@ use super::fields::Fields;
 use super::schema::CLEARING_SYSTEM;
 use crate::import::agent_check::{AgentCheck, AliasKind, Party};
 use crate::import::error::{Problem, name_field};
+use crate::import::transaction::Receiver;
 
 /// An agent's identifiers in order of preference, each with the elements that name its issuer.
 const IDENTIFIERS: [(AliasKind, &str, &[&str]); 5] = [
@@ -53,7 +54,13 @@ impl<'a> Blocks<'a> {
             Some(("GrpHdr", path)) => (self.group_header, path),
             _ => (self.transaction, name),
         };
-        fields.get_field(path).map(|_| Agent { name, path, fields })
+        // Without `Agt`, these two are agents only if they have a `FinInstnId`.
+        let marker_path = match path {
+            "Assgnr" => "Assgnr/FinInstnId",
+            "Assgne" => "Assgne/FinInstnId",
+            _ => path,
+        };
+        (fields.get_field(marker_path)).map(|_| Agent { name, path, fields })
     }
 
     fn find_first_agent(&self, names: &[&'static str]) -> Option<Agent<'a>> {
@@ -91,17 +98,18 @@ impl<'a> Blocks<'a> {
         Ok((payee, checks))
     }
 
-    /// Returns the bank to which a message about earlier payments is addressed, and the checks that
-    /// this bank sends it. `fallback` is the agent of the original that stands in for an address.
-    pub fn find_receiver(
+    /// Returns the addresses of a message about earlier payments, and the checks that this bank
+    /// sends it. `fallback` is the agent of the original that stands in for an address.
+    pub fn find_receivers(
         &self,
         fallback: &'static str,
-    ) -> Result<(Option<Label>, Vec<AgentCheck>), Problem> {
+    ) -> Result<(Vec<Receiver>, Vec<AgentCheck>), Problem> {
         let mut checks = Vec::new();
         for name in [
             "InstgAgt",
             "GrpHdr/InstgAgt",
             "Assgnr/Agt",
+            "Assgnr",
             "GrpHdr/Assgnr/Agt",
         ] {
             if let Some(sender) = self.get_agent(name) {
@@ -115,13 +123,34 @@ impl<'a> Blocks<'a> {
             "InstdAgt",
             "GrpHdr/InstdAgt",
             "Assgne/Agt",
+            "Assgne",
             "GrpHdr/Assgne/Agt",
         ];
-        let agent = (self.find_first_agent(&names))
-            .or_else(|| self.find_first_agent(&[fallback, "AppHdr/To/FIId"]));
-        let receiver =
-            agent.map(|agent| name_field(agent.name, agent.list_aliases()?[0].1.parse()));
-        Ok((receiver.transpose()?, checks))
+        let mut agents: Vec<_> = names.iter().filter_map(|it| self.get_agent(it)).collect();
+        if agents.is_empty() {
+            agents.extend(self.get_agent(fallback));
+        }
+        agents.extend(self.get_agent("AppHdr/To/FIId"));
+        let mut receivers = Vec::new();
+        for agent in agents {
+            // Only the first identifier must be valid. Any other may be a network's or a provider's.
+            let aliases = match agent.list_aliases() {
+                Err(problem) if receivers.is_empty() => return Err(problem),
+                aliases => aliases.unwrap_or_default(),
+            };
+            for (_, alias) in aliases {
+                match alias.parse() {
+                    Err(error) if receivers.is_empty() => {
+                        return name_field(agent.name, Err(error));
+                    }
+                    alias => receivers.extend(alias.map(|alias| Receiver {
+                        field: agent.name,
+                        alias,
+                    })),
+                }
+            }
+        }
+        Ok((receivers, checks))
     }
 
     /// The sender is the last agent in the chain that the message names, and it must be the payer.

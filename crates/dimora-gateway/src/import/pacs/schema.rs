@@ -218,12 +218,15 @@ fn get_exception_rule(path: &[&str]) -> Option<Rule> {
             "Id" | "RtrId" | "StsId" | "StsReqId" | "CxlId" | "CxlStsId" | "OrgnlMsgId" | "OrgnlMsgNmId"
             | "OrgnlInstrId" | "OrgnlEndToEndId" | "OrgnlTxId" | "OrgnlUETR" | "OrgnlClrSysRef"
             | "ClrSysRef" | "RtrdIntrBkSttlmAmt" | "TtlRtrdIntrBkSttlmAmt" | "GrpSts" | "TxSts"
-            | "TxCxlSts" | "Conf" | "OrgnlIntrBkSttlmAmt",
+            | "TxCxlSts" | "GrpCxlSts" | "Conf" | "OrgnlIntrBkSttlmAmt",
         ]
         | ["OrgnlGrpInf", "OrgnlMsgId" | "OrgnlMsgNmId"] => Rule::Value,
         ["RtrRsnInf" | "StsRsnInf" | "CxlRsnInf" | "CxlStsRsnInf", "Rsn", "Cd" | "Prtry"] => {
             Rule::JoinedValue
         }
+        // In a transaction of camt.056 they are agents, and elsewhere a choice.
+        ["Assgnr" | "Assgne", "FinInstnId"] => Rule::Agent,
+        ["Assgnr" | "Assgne", "FinInstnId", ..] => return get_agent_rule(&path[1..]),
         ["Assgnr" | "Assgne", "Agt", rest @ ..] | ["OrgnlTxRef", "DbtrAgt" | "CdtrAgt", rest @ ..] => {
             return get_agent_rule(rest);
         }
@@ -232,7 +235,7 @@ fn get_exception_rule(path: &[&str]) -> Option<Rule> {
         [
             "Assgnr" | "Assgne" | "OrgnlGrpInf" | "OrgnlTxRef" | "RtrRsnInf" | "StsRsnInf" | "CxlRsnInf"
             | "CxlStsRsnInf" | "Authstn" | "OrgnlCreDtTm" | "OrgnlNbOfTxs" | "OrgnlCtrlSum"
-            | "NbOfTxsPerSts" | "NbOfTxsPerCxlSts" | "GrpCxlId" | "OrgnlGrpCxlId" | "GrpCxlSts"
+            | "NbOfTxsPerSts" | "NbOfTxsPerCxlSts" | "GrpCxlId" | "OrgnlGrpCxlId"
             | "OrgnlIntrBkSttlmDt" | "SttlmPrty" | "RtrdInstdAmt" | "XchgRate"
             | "CompstnAmt" | "ChrgBr" | "ChrgsInf" | "RtrChain" | "AccptncDtTm" | "FctvIntrBkSttlmDt"
             | "AcctSvcrRef" | "Case" | "RslvdCase" | "RsltnRltdInf" | "Cretr" | "ReopCaseIndctn"
