@@ -34,9 +34,6 @@ has started. So a record with a higher number may replace a file's last update, 
 | the era was in every cursor, in each announcement and in a message to clients | three wire changes | cursors have a check of their entry, the peers' handshake has the era's id, and a node without a quorum answers no bank |
 | a client signed its call again with a new nonce | a kept transfer came back as another call's duplicate | it signs the same bytes |
 
-A nonce in each confirmation would bind a start to one installation, as in the founding. But anyone can assemble another start from the
-signed record, so it helps only if the operators sign twice. It was not built.
-
 ## Duration
 
 `benchmarks/operators.sh`: 4 nodes are killed after a load of 100 transfers per request, and two lose their disks. One run each, in memory, on 4 cores of a busy machine, with the four installations at once.
@@ -47,3 +44,47 @@ signed record, so it helps only if the operators sign twice. It was not built.
 | 7.9 million | 0.2 s | 4.5 s | 5.8 s | 1.1 s | 29 s |
 
 The id log grows with the ledger, at 39 bytes per transfer, and is copied by the plan and by each restore. A straight line through the two rows gives 85 s for 100 million transfers. **That size has not been measured.**
+
+## A bare sequence number
+
+A reader at `EUR:12` or `after=12` skipped the new entry 12 after a rollback. The number does not say when it was read.
+
+| option | verdict |
+|---|---|
+| leave a gap in the sequence numbers at each era | old numbers would be exact. But the size of the lost history is unknown, and statements, pins, closes and the history's index rely on dense numbers |
+| refuse every bare number after a resumption | it refuses the position that a bank has just confirmed, at or below the base |
+| **refuse it if its entry is in a block after the base** | chosen. The reader fetches that entry anyway. A record that is proved complete makes nothing ambiguous |
+
+The price: after such a resumption, paging by `next_after` ends with an error, and a program must page by `cursor`. A user still needs a way to
+name today's entry 12, also a pruned one that has no hash. That is `EUR:12@1`, which the next resumption checks in the same way.
+
+## Lost commands are sealed
+
+The record is an update of the cluster file, so every bank read the amounts of the fundings that it repeated. Every node must execute
+them before the era's first request, also one that joins years later, and so must every replay.
+
+| option | verdict |
+|---|---|
+| the operators submit them after the start | a bank could first spend what a lost withdrawal has paid out |
+| a file in the data directory | backups, snapshots, repairs and `verify ledger` would each have to carry it |
+| encrypted to the nodes' keys | keys change, and an auditor's replay has none |
+| **encrypted under a digest of the state at the base** | chosen. Whoever executes the first block has that state, and no bank has |
+
+The key is as secret as the state. Whoever can guess every account's balance and history can derive it, as on a ledger where no other bank
+has paid yet, but can then confirm all balances against the state hash of any receipt too. The signers get the key in the record's file, and
+`ledger commands` gets it from the certified state. If an era is lost as a whole and the next base is older, the plan needs that file.
+
+## An era starts once
+
+A node voted from the base if its cluster file had lacked the era at the installation. So 2f+1 owners who lost their disks and markers, and
+installed the record again with old files, started the era a second time without its payments.
+
+Now each installation signs its confirmation with a random nonce, and stores it. A node founds the era only if the start in its cluster file lists
+that very signature. The operators' file lists the first ones, and `resume start` refuses to replace them. The signature is the nonce because
+the receipt's format is released, and has no room for one.
+
+**No fix exists if the operators' file is from before the era too.** The owners then have empty disks, their keys, the base, the signed record and an
+old cluster file, and the operators have that file and their keys. Those are exactly the inputs of the first start, which must succeed. Random draws
+and further signatures are available in both runs, and a deadline in the record only shortens the time in which the two look alike. Only a party that
+remembers the era can tell them apart. The runbook therefore starts from the newest file that any node or bank has.
+`era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` is the expected failure.

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::config::ClientConfig;
 use crate::context::ClusterContext;
 use crate::error::ClientError;
-use crate::session::Session;
+use crate::session::{ReceiptCallback, Session};
 use crate::signer::{Identity, Signer};
 
 /// One party's connection to a cluster. Clones share it.
@@ -199,11 +199,25 @@ impl Client {
     /// Sends `request`, which this client's key must have signed. It calls `callback` exactly once,
     /// with the verified receipt or an error. The callback runs on one of the client's tasks, or
     /// inside a call of this client, so it must not block.
+    ///
+    /// If the ledger has been resumed since `request` was signed, the client signs it again for the new era.
+    /// The receipt is also that of the original.
     pub fn submit_with_callback(
         &self,
         request: Arc<SignedRequest>,
         callback: impl FnOnce(Result<Receipt, ClientError>) + Send + 'static,
     ) {
+        let (owner, copy) = (Arc::downgrade(&self.owner), request.clone());
+        let callback = move |result| match result {
+            Err(ClientError::Overloaded { .. } | ClientError::TooManyPending { .. }) | Ok(_) => {
+                callback(result)
+            }
+            // The nodes send a new era before they refuse a signature of the previous one.
+            Err(error) => match owner.upgrade().map(Self::from_owner) {
+                Some(client) => client.submit_in_current_era(&copy, error, Box::new(callback)),
+                None => callback(Err(error)),
+            },
+        };
         if self.session().context.first_update.initialized() {
             return self.session().submit_request(request, Box::new(callback));
         }
@@ -216,6 +230,24 @@ impl Client {
             (Err(error), _) => callback(Err(error)),
         };
         self.session().submit_request(request, Box::new(confirm));
+    }
+
+    /// Passes `error` to `callback` unless `request` is signed for an earlier era.
+    fn submit_in_current_era(
+        &self,
+        request: &SignedRequest,
+        error: ClientError,
+        callback: ReceiptCallback,
+    ) {
+        match self.session().identity.sign_for_current_era(request) {
+            Ok(Some(request)) => self.submit_with_callback(request, callback),
+            Ok(None) => callback(Err(error)),
+            // The first signature may have executed, so the signer's error must not say that nothing was sent.
+            Err(signer_error) => {
+                tracing::warn!(%signer_error, "cannot sign a request for the new era");
+                callback(Err(error));
+            }
+        }
     }
 
     /// Sends `request` now, and returns the future of its verified receipt. Dropping the future
@@ -256,18 +288,10 @@ impl Client {
     /// `extract` returns `None` if the outcome does not fit the request.
     pub(crate) async fn submit_and_extract<T>(
         &self,
-        mut request: Arc<SignedRequest>,
+        request: Arc<SignedRequest>,
         extract: impl FnOnce(&Outcome) -> Option<T>,
     ) -> Result<Verified<T>, ClientError> {
-        let receipt = loop {
-            let error = match self.submit(request.clone()).await {
-                Ok(receipt) => break receipt,
-                Err(error) => error,
-            };
-            // The nodes send a new era before they refuse a signature of the previous one.
-            let identity = &self.session().identity;
-            request = identity.sign_for_current_era(&request)?.ok_or(error)?;
-        };
+        let receipt = self.submit(request.clone()).await?;
         if let Outcome::Failed(failure) = receipt.outcome() {
             return Err(ClientError::Failed(*failure));
         }

@@ -8,26 +8,34 @@
 //! | balance | the balance after the entry | most rollbacks, even if the entry is pruned |
 //! | entry | the entry, with its block's height and time | every rollback to before the entry |
 //!
-//! Banks store these texts, so the hashes never change. A position without checks, as earlier releases
-//! wrote it or as a user types it, matches any history.
+//! Banks store these texts, so the hashes never change.
+//!
+//! A position without a balance check, as earlier releases wrote it or as a user types it, identifies no
+//! history. It counts the entries of the era that its suffix `@ERA` names, by default 0, and is refused if
+//! a later resumption may have given its sequence number to another entry.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use dimora_types::{AccountEntry, Balance, BankId, Currency, Digest, hash_value};
+use dimora_types::{
+    AccountEntry, Balance, BankId, Committee, Currency, Digest, EraRecord, hash_value,
+};
 
 use crate::error::ClientError;
 use crate::selection_error::SelectionError;
 
 const CHECK_BYTES: usize = 4;
 const MAX_CHECK_COUNT: usize = 3;
+/// The account check and the balance check.
+const HISTORY_CHECK_COUNT: usize = 2;
 
 /// The last entry consumed of each account. Store its text unchanged.
 ///
 /// That text is `start` for the default, which precedes every entry. Otherwise it has up to 50
 /// characters per currency, as in `EUR:12-31c14cf4cb9046e2c33acf6c`, where the digits after the sequence
-/// number identify the account's history. `EUR:12,USD:3` is valid too, and is not checked.
+/// number identify the account's history. `EUR:12,USD:3` is valid too, unless a resumption
+/// may have replaced those entries. `EUR:12@1` is entry 12 as of era 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cursor(pub(crate) BTreeMap<Currency, Position>);
 
@@ -48,19 +56,26 @@ pub(crate) struct Position {
     pub sequence: u64,
     /// The first 0 to 3 checks.
     checks: Vec<u8>,
+    /// The era whose entries `sequence` counts, unless the checks identify the history.
+    era: Option<u32>,
 }
 
 impl Position {
-    pub fn from_sequence(sequence: u64) -> Self {
+    pub fn from_sequence(sequence: u64, era: u32) -> Self {
         Self {
             sequence,
             checks: Vec::new(),
+            era: (sequence > 0).then_some(era),
         }
     }
 
     pub fn from_account(account: &AccountId, sequence: u64) -> Self {
         let input = (account.cluster_id, account.bank, account.currency, sequence);
-        Self::from_sequence(sequence).add_check(hash_value("dimora/cursor-account/1", &input))
+        let position = Self {
+            sequence,
+            ..Self::default()
+        };
+        position.add_check(hash_value("dimora/cursor-account/1", &input))
     }
 
     pub fn from_balance(account: &AccountId, sequence: u64, balance: Balance) -> Self {
@@ -93,6 +108,24 @@ impl Position {
         !self.checks.is_empty()
     }
 
+    fn has_history_check(&self) -> bool {
+        self.checks.len() >= HISTORY_CHECK_COUNT * CHECK_BYTES
+    }
+
+    /// Returns the record with the lowest base among the resumptions that may have lost entries since the
+    /// position's era. An entry up to that base has the same sequence number in all those eras.
+    pub fn find_rollback<'a>(&self, committee: &'a Committee) -> Option<&'a EraRecord> {
+        let era = self.era?;
+        (committee.eras().iter().map(|it| &it.record))
+            .filter(|record| record.era > era && !record.is_complete())
+            .min_by_key(|record| record.base_height())
+    }
+
+    /// Notes that the position is valid in the current era of `committee`.
+    pub fn confirm_era(&mut self, committee: &Committee) {
+        self.era = (!self.has_history_check()).then_some(committee.era().record.era);
+    }
+
     pub fn has_entry_check(&self) -> bool {
         self.checks.len() == MAX_CHECK_COUNT * CHECK_BYTES
     }
@@ -109,7 +142,7 @@ impl Position {
             }),
             None => {
                 if actual.checks.len() > self.checks.len() {
-                    *self = actual;
+                    self.checks = actual.checks;
                 }
                 Ok(())
             }
@@ -117,13 +150,15 @@ impl Position {
     }
 
     fn parse(text: &str) -> Option<Self> {
+        let (text, era) = text.split_once('@').unwrap_or((text, "0"));
         let Some((sequence, checks)) = text.split_once('-') else {
-            return text.parse().ok().map(Self::from_sequence);
+            return Some(Self::from_sequence(text.parse().ok()?, era.parse().ok()?));
         };
-        let position = Self {
-            sequence: sequence.parse().ok()?,
-            checks: hex::decode(checks).ok()?,
-        };
+        let mut position = Self::from_sequence(sequence.parse().ok()?, era.parse().ok()?);
+        position.checks = hex::decode(checks).ok()?;
+        if position.has_history_check() {
+            position.era = None;
+        }
         let is_whole =
             (1..=MAX_CHECK_COUNT).any(|count| position.checks.len() == count * CHECK_BYTES);
         (is_whole && position.sequence > 0).then_some(position)
@@ -149,6 +184,9 @@ impl fmt::Display for Cursor {
             write!(formatter, "{separator}{currency}:{}", position.sequence)?;
             if position.has_checks() {
                 write!(formatter, "-{}", hex::encode(&position.checks))?;
+            }
+            if let Some(era @ 1..) = position.era {
+                write!(formatter, "@{era}")?;
             }
         }
         Ok(())

@@ -60,6 +60,18 @@ pub enum ClientError {
          cursor names; compare your bookings with a statement, and continue after the last entry that both have"
     )]
     RolledBack { currency: Currency, sequence: u64 },
+    /// A bare sequence number may be from before a resumption, which has used it for another entry.
+    #[error(
+        "the ledger may have been rolled back to block {base_height}, so entry {sequence} of the {currency} \
+         account may not be the one that you have read; compare your bookings with a statement, and pass a \
+         cursor that Dimora has printed, or the cursor `{currency}:{sequence}@{current_era}` for today's entry {sequence}"
+    )]
+    AmbiguousPosition {
+        currency: Currency,
+        sequence: u64,
+        base_height: Height,
+        current_era: u32,
+    },
     /// The outcome stream has returned a block that the ledger does not have.
     #[error(
         "the ledger was rolled back: it no longer has the block {height} that the stream has read; \
@@ -183,6 +195,7 @@ impl ClientError {
             | Self::DetailsKeyMissing { .. }
             | Self::DetailsTooLarge { .. }
             | Self::RolledBack { .. }
+            | Self::AmbiguousPosition { .. }
             | Self::BlockRolledBack { .. }
             | Self::CursorBeyondEnd { .. } => ClientErrorKind::NotSent,
         }
@@ -237,7 +250,9 @@ impl ClientError {
             | Self::FastLedgerTime { .. }
             | Self::PeriodEndNotReached { .. }
             | Self::UnsteadyLedgerTime => "period_open",
-            Self::RolledBack { .. } | Self::BlockRolledBack { .. } => "rolled_back",
+            Self::RolledBack { .. }
+            | Self::AmbiguousPosition { .. }
+            | Self::BlockRolledBack { .. } => "rolled_back",
             Self::Failed(failure) => failure.as_str(),
             Self::Closed => "closed",
             Self::UnknownKey(_) | Self::NotABank | Self::NoSigner => "unknown_key",

@@ -142,7 +142,7 @@ impl Client {
         let accounts = self.get_accounts().await?;
         let read_position = async |account: &AccountState| {
             let mut statement = StatementReader::new(self, &accounts, account.currency)?;
-            statement.seek_after(account.entry_count)?;
+            statement.seek_after_current_entry(account.entry_count)?;
             statement.verify_previous_entry().await?;
             Ok::<_, ClientError>((account.currency, statement.position))
         };

@@ -19,7 +19,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct EntrySelection {
     /// Entries after this cursor, which must count the same history of the account.
     pub cursor: Cursor,
-    /// Entries with a greater sequence number.
+    /// Entries with a greater sequence number. After a resumption it can be ambiguous, unlike `cursor`.
     pub after: u64,
     /// Entries up to this sequence number, which must exist. It excludes `to`.
     pub through: Option<u64>,
@@ -99,8 +99,11 @@ impl Client {
         };
         statement.seek_to_cursor(&selection.cursor).await?;
         let position = start_count.max(after);
-        if position > statement.position() {
+        if position > statement.position().max(start_count) {
             statement.seek_after(position)?;
+            statement.verify_position_era().await?;
+        } else if position > statement.position() {
+            statement.seek_after_current_entry(position)?;
         }
         if position > last_sequence {
             return Err(SelectionError::StartBeyondEnd {

@@ -127,8 +127,17 @@ impl StatementReader {
     }
 
     /// Continues after entry `sequence`. Entries are numbered from 1, so 0 is the start.
+    ///
+    /// If a resumption may have used `sequence` for another entry, the next read fails with
+    /// [`ClientError::AmbiguousPosition`].
     pub fn seek_after(&mut self, sequence: u64) -> Result<(), ClientError> {
-        self.seek_to_position(Position::from_sequence(sequence))
+        self.seek_to_position(Position::from_sequence(sequence, 0))
+    }
+
+    /// Like [`Self::seek_after`], for a `sequence` that is from this reader, and not from an earlier era.
+    pub fn seek_after_current_entry(&mut self, sequence: u64) -> Result<(), ClientError> {
+        let era = self.history.client.cluster().committee().era().record.era;
+        self.seek_to_position(Position::from_sequence(sequence, era))
     }
 
     /// Continues after `cursor`, unless that counts another history of the account.
@@ -156,14 +165,16 @@ impl StatementReader {
         let AccountId { bank, currency, .. } = self.history.account;
         let entry_count = self.account.entry_count;
         let sequence = position.sequence;
-        let had_checks = position.has_checks();
+        let cluster = self.history.client.cluster();
+        let may_be_rolled_back =
+            position.has_checks() || position.find_rollback(cluster.committee()).is_some();
         let actual = if sequence == entry_count {
             Position::from_balance(&self.history.account, sequence, self.account.balance)
         } else {
             Position::from_account(&self.history.account, sequence)
         };
         position.verify(actual, currency)?;
-        if sequence > entry_count && had_checks {
+        if sequence > entry_count && may_be_rolled_back {
             return Err(ClientError::RolledBack { currency, sequence });
         }
         if sequence > entry_count {
@@ -180,10 +191,40 @@ impl StatementReader {
 
     /// Verifies the position against the entry before it, unless f+1 nodes have pruned that.
     pub(crate) async fn verify_previous_entry(&mut self) -> Result<(), ClientError> {
-        if let Some(index) = self.position().checked_sub(1)
-            && let Some(entry) = self.history.fetch_entry(index, PruningQuorum::Weak).await?
-        {
+        let (sequence, history) = (self.position(), &self.history);
+        let Some(index) = sequence.checked_sub(1) else {
+            return Ok(());
+        };
+        let entry = history.fetch_entry(index, PruningQuorum::Weak).await?;
+        let cluster = history.client.cluster();
+        if let Some(record) = self.position.find_rollback(cluster.committee()) {
+            // A pruned entry is in no later block than the next entry.
+            let mut max_height = entry.as_ref().map(|entry| entry.height);
+            if entry.is_none() && sequence < history.entry_count {
+                let next_entry = history.fetch_entry(sequence, PruningQuorum::Weak).await?;
+                max_height = next_entry.map(|entry| entry.height);
+            }
+            if max_height.is_none_or(|height| height > record.base_height()) {
+                return Err(ClientError::AmbiguousPosition {
+                    currency: self.account.currency,
+                    sequence,
+                    base_height: record.base_height(),
+                    current_era: cluster.committee().era().record.era,
+                });
+            }
+        }
+        if let Some(entry) = entry {
             self.verify_entry(&entry)?;
+        }
+        self.position.confirm_era(cluster.committee());
+        Ok(())
+    }
+
+    /// Fails if the position is a bare sequence number that a resumption may have used again.
+    pub(crate) async fn verify_position_era(&mut self) -> Result<(), ClientError> {
+        let cluster = self.history.client.cluster();
+        if self.position.find_rollback(cluster.committee()).is_some() {
+            self.verify_previous_entry().await?;
         }
         Ok(())
     }
@@ -202,6 +243,7 @@ impl StatementReader {
         &mut self,
         max_entry_count: usize,
     ) -> Result<StatementPage, ClientError> {
+        self.verify_position_era().await?;
         let end = self.position() + max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as u64;
         let mut unread = self.position()..end.min(self.account.entry_count);
         let mut entries = Vec::new();
@@ -233,6 +275,7 @@ impl StatementReader {
     /// A feed outlives a restore of the cluster, so the query starts with the entry before the position,
     /// which shows that the history is still the same.
     pub(crate) async fn read_short_page(&mut self) -> Result<StatementPage, ClientError> {
+        self.verify_position_era().await?;
         let end = self.account.entry_count;
         if self.position.has_entry_check() {
             let range = self.position() - 1..end;

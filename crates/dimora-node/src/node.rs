@@ -107,8 +107,8 @@ impl Node {
             store.recovered.is_damaged = true;
         }
 
-        // A node that has run in the era may have installed it again since, and so lost its votes.
-        let is_era_founder = InstalledEra::read(disk, &cluster)?.is_founder
+        // The marker shows a directory that has returned to a copy from before the node's first vote.
+        let is_era_founder = InstalledEra::read(disk, &cluster)?.is_founder(&cluster)
             && !ledger_marker.as_ref().is_some_and(LedgerMarker::is_set);
 
         let directory = store.executor.ledger().directory().clone();

@@ -35,6 +35,10 @@ pub enum ResumeError {
         "the members of the cluster file differ from the ledger's; use the newest cluster file, and supply the files of the later commands"
     )]
     DifferentMembers,
+    #[error(
+        "era {0} is lost as a whole, and the base cannot open the commands that it has repeated; pass that era's record with --command, or --omit-sealed-commands to go on without them"
+    )]
+    SealedCommands(u32),
     #[error("the cluster has no node {0}")]
     UnknownNode(NodeId),
     #[error("the record gives no node the key {0}")]

@@ -37,7 +37,7 @@ pub fn install_era(
     let node = NodeId(index.ok_or(ResumeError::UnlistedKey(key.public_key()))? as u8);
     let installed = InstalledEra::read(target.clone(), cluster)?;
     if installed.id == era.id && installed.has_started {
-        return Ok(era.sign_start(node, key));
+        return Ok((installed.confirmation).unwrap_or_else(|| era.sign_start(node, key)));
     }
     let is_listed = cluster
         .committee()
@@ -68,7 +68,7 @@ pub fn install_era(
         key: key.clone(),
         list_journal_writers: dimora_consensus::list_journal_writers,
     };
-    InstalledEra::install(target.clone(), cluster, &era, &owner, options)?;
+    let confirmation = InstalledEra::install(target.clone(), cluster, &era, &owner, options)?;
     let mut store = Store::open(target, cluster, options.clone())?;
     pool.extend_ledger(&mut store, era.record.base_tip())?;
     store.executor.write_checkpoint()?;
@@ -79,7 +79,7 @@ pub fn install_era(
         check_commands(&store, cluster, &era)?;
     }
     store.writer.close()?;
-    Ok(era.sign_start(node, key))
+    Ok(confirmation)
 }
 
 /// Refuses a directory that the pool's blocks do not extend to the base, or that a restore fills sooner.

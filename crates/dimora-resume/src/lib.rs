@@ -9,12 +9,14 @@ mod commands;
 mod error;
 mod install;
 mod plan;
+mod plan_options;
 mod pool;
 mod report;
 mod state;
 
 pub use error::ResumeError;
 pub use install::{install_era, start_era};
-pub use plan::{Plan, PlanOptions, plan_era};
+pub use plan::{Plan, plan_era};
+pub use plan_options::PlanOptions;
 pub use pool::Pool;
 pub use report::DiskReport;

@@ -3,29 +3,20 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dimora_storage::{Disk, StoreOptions, SurvivingCopy};
+use dimora_storage::{Disk, SurvivingCopy};
 use dimora_types::{
-    AdminAction, Cut, Era, EraRecord, Height, NodeId, PublicKey, SignedCommand, Timestamp, Tip,
+    AdminAction, Cut, Era, EraRecord, Height, NodeId, SealingKey, SignedCommand, Timestamp, Tip,
 };
 
-use crate::commands::{check_commands, collect_commands};
+use crate::commands::{check_commands, collect_commands, seal_commands};
 use crate::error::{Result, ResumeError};
+use crate::plan_options::PlanOptions;
 use crate::pool::{Pool, get_certified_tip};
-
-#[derive(Clone, Default)]
-pub struct PlanOptions {
-    /// The era's number, if it is not the next one.
-    pub era: Option<u32>,
-    pub new_node_keys: Vec<(NodeId, PublicKey)>,
-    /// Commands that may be lost. Those that the base holds are ignored.
-    pub commands: Vec<SignedCommand>,
-    /// Copies every block to the base, even if a node with a current disk can supply the old ones later.
-    pub copies_all_blocks: bool,
-    pub store: StoreOptions,
-}
 
 pub struct Plan {
     pub era: Era,
+    /// Opens the record's sealed commands, for the operators who sign it.
+    pub sealing_key: Option<SealingKey>,
     pub current_nodes: BTreeSet<NodeId>,
     /// The oldest block in the base's directory.
     pub first_height: Height,
@@ -61,7 +52,8 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
     let base_tip = base.get_tip();
 
     let (ledger, proposal) = (store.executor.ledger(), pool.find_proposal(base_tip));
-    let commands = collect_commands(&store, pool, &options.commands)?;
+    let commands = collect_commands(&store, pool, options)?;
+    let (public_commands, sealed_commands) = seal_commands(&store, &commands);
     let base_view = proposal
         .as_ref()
         .map(|it| it.view.master)
@@ -83,7 +75,8 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
             .max(current.record.first_view)
             .next(),
         node_keys,
-        commands: commands.iter().map(Into::into).collect(),
+        commands: public_commands,
+        sealed_commands,
     };
     let last_sequence = commands
         .iter()
@@ -95,9 +88,11 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
     let era = Era::from_command(&command).expect("the command starts an era");
     check_commands(&store, cluster, &era)?;
     let (first_height, base_time) = (store.reader.get_first_height(), ledger.time());
+    let sealing_key = ledger.derive_sealing_key(&era);
     store.writer.close()?;
     Ok(Plan {
         era,
+        sealing_key,
         current_nodes,
         first_height,
         base_time,

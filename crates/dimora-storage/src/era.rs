@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{ClusterFile, Digest, Era, admit_proposal};
+use dimora_types::{ClusterFile, Digest, Era, ReplySignature, admit_proposal};
 
 use crate::backup::restore_in_place;
 use crate::commit::Sequences;
@@ -30,9 +30,8 @@ pub struct InstalledEra {
     pub id: Digest,
     /// Set once the node has run in the era.
     pub has_started: bool,
-    /// Set if the record was installed before the era was known to have started. The node then cannot have
-    /// voted in it, and needs no peer that has.
-    pub is_founder: bool,
+    /// What the installation has given to the operators. Each installation has another one.
+    pub confirmation: Option<ReplySignature>,
 }
 
 impl InstalledEra {
@@ -40,15 +39,22 @@ impl InstalledEra {
         Self::read_file(&DataDirectory::new(disk, *cluster.cluster_id(), 0), cluster)
     }
 
+    /// Returns true if the era's start in `cluster` lists this installation. The node then cannot have voted
+    /// in the era on another disk, and needs no peer that has.
+    pub fn is_founder(&self, cluster: &ClusterFile) -> bool {
+        (self.confirmation).is_some_and(|it| cluster.list_era_confirmations().contains(&it))
+    }
+
     /// Durably binds the directory to `owner` and to `era`, which it has not yet run in. A start would
     /// restore an unsigned directory, and so cut the blocks of the base that have no certificate.
+    /// Returns the confirmation, which is the same if the installation is repeated on this directory.
     pub fn install(
         disk: Arc<dyn Disk>,
         cluster: &ClusterFile,
         era: &Era,
         owner: &Owner,
         options: &StoreOptions,
-    ) -> Result<()> {
+    ) -> Result<ReplySignature> {
         let directory = DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
         Staging::finish_interrupted(&directory)?;
         if inspect_directory(&directory, cluster, Some(owner))? == Origin::Copy {
@@ -57,16 +63,17 @@ impl InstalledEra {
         }
         write_identity(&directory, Purpose::Data, cluster, Some(owner))?;
         let previous = Self::read_file(&directory, cluster)?;
+        let confirmation = (previous.confirmation)
+            .filter(|_| previous.id == era.id && !previous.has_started)
+            .unwrap_or_else(|| era.sign_start(owner.node, &owner.key));
         let installed = Self {
             number: era.record.era,
             id: era.id,
             has_started: false,
-            is_founder: match previous.id == era.id {
-                true => previous.is_founder && !previous.has_started,
-                false => *cluster.era_id() != era.id,
-            },
+            confirmation: Some(confirmation),
         };
-        directory.write_value_with_copy(ERA_NAME, &installed)
+        directory.write_value_with_copy(ERA_NAME, &installed)?;
+        Ok(confirmation)
     }
 
     fn read_file(directory: &DataDirectory, cluster: &ClusterFile) -> Result<Self> {
@@ -77,7 +84,7 @@ impl InstalledEra {
             number: 0,
             id: *cluster.cluster_id(),
             has_started: true,
-            is_founder: false,
+            confirmation: None,
         })
     }
 }
@@ -138,7 +145,7 @@ pub(crate) fn enter_era(directory: &DataDirectory, cluster: &ClusterFile) -> Res
         number: cluster_era,
         id: era.id,
         has_started: true,
-        is_founder: is_installed && installed.is_founder,
+        confirmation: installed.confirmation.filter(|_| is_installed),
     };
     directory.write_value_with_copy(ERA_NAME, &started)
 }

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_zebra::VerificationKey;
 
 use crate::encoding::implement_hex_text;
-use crate::hash::{Digest, hash_short_input};
+use crate::hash::{Digest, hash_short_input, hash_value};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
@@ -94,6 +95,16 @@ impl SecretKey {
     /// Signs the result of [`compute_signing_digest`].
     pub fn sign(&self, message: &Digest) -> Signature {
         self.sign_bytes(&message.0)
+    }
+
+    /// Like [`Self::sign`], with another valid signature in each call.
+    pub fn sign_with_random_nonce(&self, message: &Digest) -> Signature {
+        let mut expanded_key = ExpandedSecretKey::from(&self.seed);
+        // The prefix determines the nonce. It stays secret even if the random bytes are known.
+        let inputs = [&expanded_key.hash_prefix, &rand::random::<[u8; 32]>()];
+        expanded_key.hash_prefix = hash_value("dimora/signature-nonce/1", &inputs).0;
+        let verifying_key = ed25519_dalek::VerifyingKey::from(&expanded_key);
+        Signature(raw_sign::<sha2::Sha512>(&expanded_key, &message.0, &verifying_key).to_bytes())
     }
 
     /// Signs a message that carries its own domain separation, as a TLS 1.3 handshake does.

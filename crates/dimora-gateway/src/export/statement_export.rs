@@ -82,7 +82,7 @@ impl StatementExport {
             first_page.entries.last().cloned()
         } else {
             let mut statement = period.statement().clone();
-            statement.seek_after(period.last_sequence() - 1)?;
+            statement.seek_after_current_entry(period.last_sequence() - 1)?;
             statement.read_page(1).await?.entries.pop()
         };
         let closing_time = match (period.end_time(), &last_entry) {

@@ -66,7 +66,9 @@ impl From<ClientError> for ApiError {
             ClientError::CursorBeyondEnd { .. }
             | ClientError::InvalidSelection(_)
             | ClientError::NilTransferId { .. } => StatusCode::BAD_REQUEST,
-            ClientError::RolledBack { .. } => StatusCode::CONFLICT,
+            ClientError::RolledBack { .. } | ClientError::AmbiguousPosition { .. } => {
+                StatusCode::CONFLICT
+            }
             _ if error.is_pruned() => StatusCode::SERVICE_UNAVAILABLE,
             _ if error.kind() == ClientErrorKind::Refused => StatusCode::FORBIDDEN,
             _ => StatusCode::SERVICE_UNAVAILABLE,

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use dimora_client::{ClientError, EntrySelection, PeriodReader};
+use dimora_client::{ClientError, Cursor, EntrySelection, PeriodReader};
 use dimora_types::Currency;
 use tokio::task::JoinHandle;
 
@@ -41,7 +41,7 @@ impl StatementPages {
         banks: &BankResolver,
         request: PageRequest,
     ) -> Result<StatementPage, ClientError> {
-        let (page, period, opened_at) = if let Some(prefetch) = self.take_prefetch(&request)
+        let (page, mut period, opened_at) = if let Some(prefetch) = self.take_prefetch(&request)
             && let Ok(Ok((page, period))) = prefetch.task.await
         {
             (page, period, prefetch.opened_at)
@@ -57,7 +57,15 @@ impl StatementPages {
         let position = period.statement().position();
         if period.last_sequence() - position > request.limit as u64 {
             let mut request = request;
-            request.selection.after = position;
+            // The caller continues with `cursor` if it has passed one. After a resumption it must.
+            let cluster = banks.client().cluster();
+            if request.selection.cursor == Cursor::default()
+                && cluster.era_id() == cluster.cluster_id()
+            {
+                request.selection.after = position;
+            } else {
+                request.selection.cursor = period.get_cursor().await?;
+            }
             let task = tokio::spawn(read_next_page(banks.clone(), period, request.clone()));
             self.add_prefetch(Prefetch {
                 request,

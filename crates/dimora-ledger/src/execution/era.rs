@@ -3,7 +3,9 @@
 //! They run before any request of the era's first block, so that a replaced key never counts again.
 //! The operators' signatures on the record cover them.
 
-use dimora_types::{AdminError, Digest, Era, LedgerEvent, RuleVersion, SignedCommand};
+use dimora_types::{
+    AdminError, Digest, Era, LedgerEvent, RuleVersion, SealingKey, SignedCommand, hash_value,
+};
 
 use super::Execution;
 use crate::ledger::Ledger;
@@ -29,7 +31,11 @@ impl<S: LedgerStore> Execution<'_, S> {
         self.ledger.tallies.get_mut().clear();
         self.ledger.guards.get_mut().early_commands.clear();
         self.is_starting_era = true;
-        for command in era.record.list_commands().chain([era.to_command()]) {
+        let sealing_key = self.ledger.derive_sealing_key(era);
+        // A node confirms no record whose sealed commands do not open.
+        let commands = (era.record.open_commands(sealing_key.as_ref()))
+            .unwrap_or_else(|| era.record.list_commands().collect());
+        for command in commands.into_iter().chain([era.to_command()]) {
             // Nobody has supplied these commands, and their numbers must not be used again.
             for skipped in self.ledger.get_next_sequence()..command.sequence {
                 self.record_command(skipped, Digest::default(), Err(AdminError::SkippedByEra));
@@ -39,6 +45,10 @@ impl<S: LedgerStore> Execution<'_, S> {
             }
         }
         self.is_starting_era = false;
+        let command_blocks = self.ledger.version_4.command_blocks.get_mut();
+        if let Some(block) = command_blocks.get_mut(&era.sequence) {
+            block.sealing_key = sealing_key;
+        }
     }
 
     fn execute_era_command(&mut self, command: SignedCommand) {
@@ -56,6 +66,21 @@ impl<S: LedgerStore> Execution<'_, S> {
 }
 
 impl Ledger {
+    /// Returns a digest of the last sealed block's state. Unlike the state hash, no bank receives it, and
+    /// computing it takes every account's balance and history.
+    pub fn compute_state_secret(&self) -> Digest {
+        let sealer = self.sealer.lock_value();
+        hash_value(
+            "dimora/state-secret/1",
+            &(sealer.state_hash, sealer.part_digests),
+        )
+    }
+
+    /// Returns `None` unless `era` has sealed commands, and its base is the last sealed block.
+    pub fn derive_sealing_key(&self, era: &Era) -> Option<SealingKey> {
+        (era.record.sealed_commands.as_ref()?).derive_key(&self.compute_state_secret())
+    }
+
     /// Returns the state in which the first request of `era` would find this ledger.
     pub fn preview_era(&self, era: &Era) -> Self {
         let (mut ledger, view) = (self.clone(), era.record.first_view);

@@ -5,7 +5,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use dimora_types::{
     AdminError, BlockCertificate, BlockCertificateError, ClusterFile, Day, Digest, Directory,
-    Height, RuleVersion, Timestamp,
+    Height, RuleVersion, SealingKey, Timestamp,
 };
 
 use super::{TAG_ACCOUNTS, TAG_CLOSE, TAG_SNAPSHOT};
@@ -39,6 +39,8 @@ pub struct CommandSummary {
     pub height: Option<Height>,
     /// `None` for a command from before rule version 4.
     pub time: Option<Timestamp>,
+    /// Set if the command has started an era whose record has sealed commands.
+    pub sealing_key: Option<SealingKey>,
 }
 
 pub struct CertifiedExtract {
@@ -153,6 +155,7 @@ impl CertifiedExtract {
                 error: record.result.clone().err(),
                 height: block.map(|it| it.height).or(record.result.clone().ok()),
                 time: block.map(|it| it.time),
+                sealing_key: block.and_then(|it| it.sealing_key),
             }
         })
     }

@@ -56,7 +56,7 @@ pub(crate) struct Sealer {
     tree: DigestTree,
     pending: PendingDigests,
     pub state_hash: Digest,
-    /// Inputs of `state_hash`, from rule version 4 on.
+    /// Inputs of `state_hash`.
     pub part_digests: PartDigests,
 }
 

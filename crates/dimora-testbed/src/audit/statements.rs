@@ -45,10 +45,10 @@ pub fn read_statements(
     query_banks(deployment, banks, async |index, client| {
         let opening = openings[index];
         let mut statement = client.open_statement(Currency::EUR).await?;
-        statement.seek_after(opening.entry_count)?;
+        statement.seek_after_current_entry(opening.entry_count)?;
         let read_page = async |position| {
             let mut reader = statement.clone();
-            reader.seek_after(position)?;
+            reader.seek_after_current_entry(position)?;
             reader.read_page(MAX_PAGE_ENTRY_COUNT).await
         };
         let positions = opening.entry_count..statement.account().entry_count;

@@ -1,11 +1,19 @@
-//! The check on an era that a node reports, as opposed to one in a file from the operators.
+//! The start of an era, and the check on one that a node reports rather than the operators.
 
 use super::{ClusterFile, ClusterFileError};
+use crate::block::ReplySignature;
 use crate::cluster_chain::build_update_error;
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::ids::NodeId;
 
 impl ClusterFile {
+    /// Returns the confirmations with which the current era has started. Era 0 has none.
+    pub fn list_era_confirmations(&self) -> &[ReplySignature] {
+        let mut updates = self.updates().iter();
+        let start = updates.rfind(|update| update.command.action.as_era_record().is_some());
+        (start.and_then(|update| update.receipt.as_ref())).map_or(&[], |receipt| &receipt.replies)
+    }
+
     /// Returns this file with `updates`, which must continue its proven ones. It drops the unproven
     /// updates that they supersede or contradict.
     ///

@@ -5,10 +5,14 @@
 //! holds its [`EraRecord`]. `docs/disaster-recovery.md` has the procedure and the safety argument.
 
 mod committee;
+mod sealed_commands;
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::sealed_commands::{SealedCommands, SealingKey};
 use crate::admin::{AdminAction, SignedCommand};
 use crate::block::ReplySignature;
 use crate::cluster_update::{UpdateError, UpdateReceipt};
@@ -50,9 +54,13 @@ pub struct EraRecord {
     /// Any other key of a node is revoked.
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
     pub node_keys: Vec<PublicKey>,
-    /// The commands that the base or the cluster file lacks, in order. The former run first in the era.
+    /// The changes of members that the base or the cluster file lacks, in order and redacted. The former
+    /// run first in the era.
     #[serde(default)]
     pub commands: Vec<EncodedCommand>,
+    /// The other commands that the base lacks, and the whole form of the redacted ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealed_commands: Option<SealedCommands>,
 }
 
 /// A sequence number and an action. It is decoded on demand, so records cannot nest in the decoder.
@@ -63,6 +71,13 @@ pub struct EncodedCommand(#[serde(with = "hex")] Vec<u8>);
 impl From<&SignedCommand> for EncodedCommand {
     fn from(command: &SignedCommand) -> Self {
         Self(encode(&(command.sequence, &command.action)))
+    }
+}
+
+impl EncodedCommand {
+    fn decode(&self) -> Option<SignedCommand> {
+        let (sequence, action) = decode(&self.0).ok()?;
+        Some(SignedCommand::new(sequence, action))
     }
 }
 
@@ -93,6 +108,7 @@ impl Era {
                 first_view: View::default(),
                 node_keys,
                 commands: Vec::new(),
+                sealed_commands: None,
             },
         }
     }
@@ -117,8 +133,9 @@ impl Era {
     }
 
     /// Returns the confirmation of `node` that it holds the base, and signs nothing in an earlier era.
+    /// Each call returns another one, so a start names the installations that it is for.
     pub fn sign_start(&self, node: NodeId, key: &SecretKey) -> ReplySignature {
-        let signature = key.sign(&self.compute_start_digest());
+        let signature = key.sign_with_random_nonce(&self.compute_start_digest());
         ReplySignature { node, signature }
     }
 
@@ -182,12 +199,28 @@ impl EraRecord {
             .is_none_or(|index| self.digests.get(index as usize) == Some(chain_hash))
     }
 
-    /// Returns the commands without signatures, and omits any that does not decode.
+    /// Returns the public commands without signatures, and omits any that does not decode.
     pub fn list_commands(&self) -> impl Iterator<Item = SignedCommand> {
-        self.commands.iter().filter_map(|bytes| {
-            let (sequence, action) = decode(&bytes.0).ok()?;
-            Some(SignedCommand::new(sequence, action))
-        })
+        self.commands.iter().filter_map(EncodedCommand::decode)
+    }
+
+    /// Returns the public and the sealed commands, in order. Returns `None` if `key` does not open the
+    /// sealed ones, or if they would give the ledger other members than the cluster file.
+    pub fn open_commands(&self, key: Option<&SealingKey>) -> Option<Vec<SignedCommand>> {
+        let Some(sealed) = &self.sealed_commands else {
+            return Some(self.list_commands().collect());
+        };
+        let mut commands: BTreeMap<_, _> =
+            self.list_commands().map(|it| (it.sequence, it)).collect();
+        for command in sealed.open(key?)? {
+            let is_consistent = match commands.get(&command.sequence) {
+                Some(public) => public.compute_digest() == command.compute_digest(),
+                None => !command.action.changes_directory(),
+            };
+            is_consistent.then_some(())?;
+            commands.insert(command.sequence, command);
+        }
+        Some(commands.into_values().collect())
     }
 
     /// Checks the record of the command with number `sequence`, which is to follow `current`.

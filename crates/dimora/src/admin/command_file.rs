@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use dimora_types::{ClusterFile, Digest, PublicKey, SignedCommand};
+use dimora_types::{ClusterFile, Digest, PublicKey, SealingKey, SignedCommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -17,10 +17,13 @@ const COMMAND_FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct CommandFile {
+pub struct CommandFile {
     format_version: u32,
     cluster_id: Digest,
-    command: SignedCommand,
+    pub command: SignedCommand,
+    /// Opens the sealed commands of a record. It never enters the cluster file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealing_key: Option<SealingKey>,
 }
 
 /// Checks the `format_version` and the `cluster_id` of a file that operators sign.
@@ -43,56 +46,79 @@ pub fn check_file_header(
 }
 
 pub fn read_command_file(path: &Path, cluster: &ClusterFile) -> Result<SignedCommand> {
-    let parse = |text: &str| {
-        let CommandFile {
-            format_version,
-            cluster_id,
+    Ok(CommandFile::read(path, cluster)?.command)
+}
+
+impl CommandFile {
+    pub fn new(
+        command: SignedCommand,
+        sealing_key: Option<SealingKey>,
+        cluster: &ClusterFile,
+    ) -> Self {
+        Self {
+            format_version: COMMAND_FORMAT_VERSION,
+            cluster_id: *cluster.cluster_id(),
             command,
-        } = serde_json::from_str(text)?;
-        check_file_header(format_version, COMMAND_FORMAT_VERSION, &cluster_id, cluster)?;
+            sealing_key,
+        }
+    }
+
+    pub fn read(path: &Path, cluster: &ClusterFile) -> Result<Self> {
+        Self::parse(&read_text_file(path, "command file")?, cluster)
+            .with_context(|| format!("invalid command file {}", path.display()))
+    }
+
+    fn parse(text: &str, cluster: &ClusterFile) -> Result<Self> {
+        let file: Self = serde_json::from_str(text)?;
+        check_file_header(
+            file.format_version,
+            COMMAND_FORMAT_VERSION,
+            &file.cluster_id,
+            cluster,
+        )?;
+        let action = &file.command.action;
         ensure!(
-            !command.action.is_redacted(),
+            !action.is_redacted(),
             "its batch is redacted, so it does not show the actions on accounts"
         );
-        anyhow::Ok(command)
-    };
-    parse(&read_text_file(path, "command file")?)
-        .with_context(|| format!("invalid command file {}", path.display()))
-}
+        ensure!(
+            (action.as_era_record())
+                .is_none_or(|record| record.open_commands(file.sealing_key.as_ref()).is_some()),
+            "its sealing_key does not open the record's sealed commands"
+        );
+        Ok(file)
+    }
 
-pub fn encode_command_file(command: &SignedCommand, cluster: &ClusterFile) -> Result<Vec<u8>> {
-    let file = CommandFile {
-        format_version: COMMAND_FORMAT_VERSION,
-        cluster_id: *cluster.cluster_id(),
-        command: command.clone(),
-    };
-    Ok((serde_json::to_string_pretty(&file)? + "\n").into_bytes())
-}
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        Ok((serde_json::to_string_pretty(self)? + "\n").into_bytes())
+    }
 
-/// Prints the action, and the operators whose signatures are valid.
-pub fn print_command(command: &SignedCommand, cluster: &ClusterFile, output: Output) -> Result<()> {
-    let (directory, cluster_id) = (cluster.directory(), cluster.cluster_id());
-    let (sequence, digest) = (command.sequence, command.compute_digest());
-    let description = describe_action(&command.action, directory);
-    let signers = command.find_signers(cluster.era_id(), directory.operators());
-    let threshold = directory.operators().threshold;
-    let review = Review::build(&command.action, directory);
-    let report = json!({
-        "sequence": sequence,
-        "action": command.action,
-        "description": description,
-        "review": review,
-        "digest": digest,
-        "signers": signers,
-        "threshold": threshold,
-    });
-    let text = format!(
-        "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\n{}Digest      {digest}\n{}",
-        cluster.spec().name,
-        review.as_ref().map(Review::format_text).unwrap_or_default(),
-        format_signers(&signers, threshold),
-    );
-    output.print(&report, text)
+    /// Prints the action, and the operators whose signatures are valid.
+    pub fn print_command(&self, cluster: &ClusterFile, output: Output) -> Result<()> {
+        let command = &self.command;
+        let (directory, cluster_id) = (cluster.directory(), cluster.cluster_id());
+        let (sequence, digest) = (command.sequence, command.compute_digest());
+        let description = describe_action(&command.action, directory);
+        let signers = command.find_signers(cluster.era_id(), directory.operators());
+        let threshold = directory.operators().threshold;
+        let review = Review::build(&command.action, self.sealing_key.as_ref(), directory);
+        let report = json!({
+            "sequence": sequence,
+            "action": command.action,
+            "description": description,
+            "review": review,
+            "digest": digest,
+            "signers": signers,
+            "threshold": threshold,
+        });
+        let text = format!(
+            "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\n{}Digest      {digest}\n{}",
+            cluster.spec().name,
+            review.as_ref().map(Review::format_text).unwrap_or_default(),
+            format_signers(&signers, threshold),
+        );
+        output.print(&report, text)
+    }
 }
 
 pub fn format_signers(signers: &BTreeSet<PublicKey>, threshold: u8) -> String {

@@ -21,10 +21,7 @@ use dimora_types::{AliasIndex, Outcome, Query, SignedCommand};
 use serde_json::json;
 
 use self::action::ActionOptions;
-use self::command_file::print_command;
-pub use self::command_file::{
-    check_file_header, encode_command_file, format_signers, read_command_file,
-};
+pub use self::command_file::{CommandFile, check_file_header, format_signers, read_command_file};
 pub use self::description::{BankNames, describe_action, get_action_name};
 pub use self::submit::find_operators;
 use crate::exit::{CommandResult, ExitStatus};
@@ -99,7 +96,7 @@ impl Command {
             Self::Create(options) => options.create_command(output)?,
             Self::Show(FileOptions { file, cluster }) => {
                 let cluster = cluster.load()?;
-                print_command(&read_command_file(&file, &cluster)?, &cluster, output)?;
+                CommandFile::read(&file, &cluster)?.print_command(&cluster, output)?;
             }
             Self::Sign(options) => options.sign_command(output)?,
             Self::Submit(options) => return options.submit_command(output).await,
@@ -140,19 +137,18 @@ impl CreateOptions {
             .check_action(&action, &mut AliasIndex::default())
             .and_then(|()| directory.apply_action(&action))
             .context("the command would fail")?;
-        let command = SignedCommand::new(self.sequence, action);
-        OutputFile::create(&self.output)?.commit_new(&encode_command_file(&command, &cluster)?)?;
-        print_command(&command, &cluster, output)
+        let file = CommandFile::new(SignedCommand::new(self.sequence, action), None, &cluster);
+        OutputFile::create(&self.output)?.commit_new(&file.encode()?)?;
+        file.print_command(&cluster, output)
     }
 }
 
 impl SignOptions {
     fn sign_command(self, output: Output) -> anyhow::Result<()> {
         let (path, cluster) = (&self.input.file, self.input.cluster.load()?);
-        let (mut command, key) = (
-            read_command_file(path, &cluster)?,
-            SigningKey::read(&self.key)?,
-        );
+        let mut file = CommandFile::read(path, &cluster)?;
+        let key = SigningKey::read(&self.key)?;
+        let command = &mut file.command;
         let cosigners = cluster.directory().find_cosigners(&command.action);
         let is_signer = cosigners.keys.contains(&key.public_key())
             || cluster
@@ -168,7 +164,12 @@ impl SignOptions {
         let message = command.compute_signing_digest(cluster.era_id());
         key.sign_as_operator(&message)?
             .insert_into(&mut command.signatures);
-        OutputFile::create(path)?.commit(&encode_command_file(&command, &cluster)?)?;
-        print_command(&command, &cluster, output)
+        // A record's key is as confidential as the commands that it opens, so its file keeps its mode.
+        let output_file = match file.sealing_key {
+            Some(_) => OutputFile::create_replacement(path)?,
+            None => OutputFile::create(path)?,
+        };
+        output_file.commit(&file.encode()?)?;
+        file.print_command(&cluster, output)
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::slice;
 
-use dimora_types::{AccountChangeKind, AdminAction, Currency, Directory, EraRecord, NodeId};
+use dimora_types::{
+    AccountChangeKind, AdminAction, Currency, Directory, EraRecord, NodeId, SealingKey,
+};
 use serde::Serialize;
 
 use super::description::{BankNames, get_action_name};
@@ -27,11 +29,15 @@ struct CurrencyTotals {
 
 impl Review {
     /// Returns `None` unless `action` is a batch or starts an era.
-    pub fn build(action: &AdminAction, directory: &Directory) -> Option<Self> {
+    pub fn build(
+        action: &AdminAction,
+        sealing_key: Option<&SealingKey>,
+        directory: &Directory,
+    ) -> Option<Self> {
         match action {
             AdminAction::Batch(_) => Some(Self::from_commands(slice::from_ref(action), directory)),
             AdminAction::StartEra(record) => Some(Self::from_commands(
-                &list_era_actions(record, directory),
+                &list_era_actions(record, sealing_key, directory),
                 directory,
             )),
             _ => None,
@@ -94,7 +100,11 @@ impl Review {
 }
 
 /// Returns the commands of `record`, and then its changes of the nodes' keys.
-fn list_era_actions(record: &EraRecord, directory: &Directory) -> Vec<AdminAction> {
+fn list_era_actions(
+    record: &EraRecord,
+    sealing_key: Option<&SealingKey>,
+    directory: &Directory,
+) -> Vec<AdminAction> {
     let keys = (0..)
         .map(NodeId)
         .zip(&record.node_keys)
@@ -102,8 +112,7 @@ fn list_era_actions(record: &EraRecord, directory: &Directory) -> Vec<AdminActio
     let new_keys = keys.filter(|((_, key), entry)| **key != entry.key);
     let changes =
         new_keys.map(|((node, &public_key), _)| AdminAction::SetNodeKey { node, public_key });
-    record
-        .list_commands()
+    (record.open_commands(sealing_key).into_iter().flatten())
         .map(|it| it.action)
         .chain(changes)
         .collect()

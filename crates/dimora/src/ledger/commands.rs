@@ -77,6 +77,7 @@ impl CommandsOptions {
             .map(|alias| source.find_bank(&alias))
             .transpose()?;
         let period = self.period.compute_period(&source);
+        let era_commands = list_era_commands(&source);
         let read_row = async |mut summary: CommandSummary| {
             if let (None, Some(height)) = (summary.time, summary.height) {
                 summary.time = source.read_block_time(height).await?;
@@ -84,7 +85,7 @@ impl CommandsOptions {
             if (summary.height).is_some_and(|height| !period.may_contain(height, summary.time)) {
                 return Ok(None);
             }
-            let command = read_command(&source, &summary).await?;
+            let command = read_command(&source, &era_commands, &summary).await?;
             let row = CommandRow::build(summary, command.as_ref(), bank, &source);
             anyhow::Ok(
                 Some(row)
@@ -107,15 +108,30 @@ impl CommandsOptions {
     }
 }
 
+/// Returns the commands in the records of all eras. The certified state has the keys of the sealed ones.
+fn list_era_commands(source: &LedgerSource) -> Vec<SignedCommand> {
+    let mut commands = Vec::new();
+    for era in source.cluster.committee().eras().iter().rev() {
+        let summary = (source.extract.list_commands()).find(|summary| summary.digest == era.id);
+        let sealing_key = summary.and_then(|summary| summary.sealing_key);
+        match era.record.open_commands(sealing_key.as_ref()) {
+            Some(opened) => commands.extend(opened),
+            None => commands.extend(era.record.list_commands()),
+        }
+    }
+    commands
+}
+
 async fn read_command(
     source: &LedgerSource,
+    era_commands: &[SignedCommand],
     summary: &CommandSummary,
 ) -> Result<Option<SignedCommand>> {
     let is_same = |command: &SignedCommand| {
         command.sequence == summary.sequence && command.compute_digest() == summary.digest
     };
     let eras = source.cluster.committee().eras();
-    let repeated = (eras.iter().flat_map(|era| era.record.list_commands())).find(is_same);
+    let repeated = era_commands.iter().find(|it| is_same(it)).cloned();
     // No block holds the commands that the start of an era has executed or skipped.
     let is_from_era = repeated.is_some()
         || eras.iter().any(|era| era.id == summary.digest)

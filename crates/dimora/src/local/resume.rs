@@ -7,15 +7,16 @@ use std::thread;
 
 use anyhow::{Context as _, Result};
 use clap::Args;
-use dimora_resume::{PlanOptions, Pool};
+use dimora_resume::Pool;
 use dimora_types::{ClusterFile, NodeId, PublicKey, ReplySignature, SecretKey, SignedCommand};
 
 use super::layout::Layout;
 use super::{StartOptions, start_cluster};
-use crate::admin::read_command_file;
 use crate::files::{create_directory, read_cluster_file, read_key_file, write_key_file};
 use crate::output::{Output, print_diagnostic};
-use crate::resume::plan::{add_source, describe_plan, update_cluster_file, write_base};
+use crate::resume::plan::{
+    LostCommandOptions, add_source, describe_plan, update_cluster_file, write_base,
+};
 use crate::resume::stopped_node::StoppedNode;
 use crate::resume::store_era;
 
@@ -27,9 +28,8 @@ pub struct ResumeOptions {
     /// A backup to read besides the nodes' data directories; repeatable
     #[arg(long = "backup", value_name = "DIR")]
     backups: Vec<PathBuf>,
-    /// The signed file of an administration command that succeeded and may be lost; repeatable
-    #[arg(long = "command", value_name = "FILE")]
-    commands: Vec<PathBuf>,
+    #[command(flatten)]
+    lost_commands: LostCommandOptions,
 }
 
 pub async fn resume_cluster(options: ResumeOptions, output: Output) -> Result<()> {
@@ -43,15 +43,10 @@ pub async fn resume_cluster(options: ResumeOptions, output: Output) -> Result<()
         .map(get_data_directory)
         .collect();
     let cluster = update_cluster_file(&cluster, &cluster_path, &data_directories)?;
-    let (mut pool, mut plan_options, mut nodes) =
-        (Pool::new(&cluster), PlanOptions::default(), Vec::new());
+    let mut plan_options = options.lost_commands.read_plan_options(&cluster)?;
+    let (mut pool, mut nodes) = (Pool::new(&cluster), Vec::new());
     for path in &options.backups {
         add_source(&mut pool, path, &cluster)?;
-    }
-    for path in &options.commands {
-        plan_options
-            .commands
-            .push(read_command_file(path, &cluster)?);
     }
     for id in cluster.committee().nodes() {
         plan_options

@@ -6,7 +6,7 @@ pub mod stopped_node;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use dimora_resume::start_era;
 use dimora_types::{ClusterFile, ReplySignature, SignedCommand};
@@ -69,13 +69,15 @@ impl StartOptions {
     fn run(self, output: Output) -> Result<()> {
         let mut cluster = self.cluster.load()?;
         let command = read_command_file(&self.record, &cluster)?;
-        let replies = self
+        let replies: Vec<_> = self
             .confirmations
             .iter()
             .map(|path| node::read_confirmation(path, &command))
             .collect::<Result<_>>()?;
         if *cluster.era_id() != command.compute_digest() {
             cluster = store_era(&cluster, &self.cluster.cluster, command, replies)?;
+        } else {
+            check_same_installations(&cluster, &replies)?;
         }
         let (era, path) = (
             cluster.committee().era().record.era,
@@ -86,6 +88,20 @@ impl StartOptions {
         );
         output.print(&json!({ "era": era, "era_id": cluster.era_id() }), text)
     }
+}
+
+/// Refuses the confirmation of a node that has installed the record again since its era started.
+fn check_same_installations(cluster: &ClusterFile, replies: &[ReplySignature]) -> Result<()> {
+    for listed in cluster.list_era_confirmations() {
+        ensure!(
+            (replies.iter()).all(|reply| reply.node != listed.node || reply == listed),
+            "era {} has started already, with an earlier installation of node {}; that node joins once {} others run in the era, and if too few have kept their disks, plan a new era",
+            cluster.committee().era().record.era,
+            listed.node,
+            cluster.committee().weak_quorum()
+        );
+    }
+    Ok(())
 }
 
 /// Adds the era of `command` to the cluster file at `path`, which holds `cluster`.

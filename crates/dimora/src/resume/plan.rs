@@ -11,7 +11,7 @@ use dimora_storage::FileDisk;
 use dimora_types::{ClusterFile, EraRecord, NodeId, PublicKey, ReceiptFile};
 use serde_json::{Value, json};
 
-use crate::admin::{encode_command_file, read_command_file};
+use crate::admin::CommandFile;
 use crate::cluster::{read_public_key, store_updates};
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
 use crate::options::ClusterOptions;
@@ -30,9 +30,8 @@ pub struct Options {
     /// The file for the record
     #[arg(long, short, alias = "out", value_name = "FILE")]
     output: PathBuf,
-    /// The signed file of an administration command that succeeded and may be lost; repeatable
-    #[arg(long = "command", value_name = "FILE")]
-    commands: Vec<PathBuf>,
+    #[command(flatten)]
+    lost_commands: LostCommandOptions,
     /// A bank's receipt, which can prove the last blocks of a backup; repeatable
     #[arg(long = "receipt", value_name = "FILE")]
     receipts: Vec<PathBuf>,
@@ -48,6 +47,33 @@ pub struct Options {
     /// Count signatures under revoked node keys, for sources that you know to be genuine
     #[arg(long)]
     accept_revoked_keys: bool,
+}
+
+#[derive(Args)]
+pub struct LostCommandOptions {
+    /// The signed file of an administration command that succeeded and may be lost, or the record of an earlier resumption; repeatable
+    #[arg(long = "command", value_name = "FILE")]
+    commands: Vec<PathBuf>,
+    /// Go on without the commands that a lost era has repeated, if its record is lost too
+    #[arg(long)]
+    omit_sealed_commands: bool,
+}
+
+impl LostCommandOptions {
+    pub fn read_plan_options(&self, cluster: &ClusterFile) -> Result<PlanOptions> {
+        let mut options = PlanOptions {
+            omits_sealed_commands: self.omit_sealed_commands,
+            ..PlanOptions::default()
+        };
+        for path in &self.commands {
+            let file = CommandFile::read(path, cluster)?;
+            match file.command.action.as_era_record() {
+                Some(_) => options.sealing_keys.extend(file.sealing_key),
+                None => options.commands.push(file.command),
+            }
+        }
+        Ok(options)
+    }
 }
 
 fn parse_node_key(text: &str) -> Result<(NodeId, PublicKey)> {
@@ -78,16 +104,12 @@ impl Options {
         let options = PlanOptions {
             era: self.era.map(u32::from),
             new_node_keys: self.node_keys,
-            commands: self
-                .commands
-                .iter()
-                .map(|path| read_command_file(path, &cluster))
-                .collect::<Result<_>>()?,
             copies_all_blocks: self.all_blocks,
-            ..PlanOptions::default()
+            ..self.lost_commands.read_plan_options(&cluster)?
         };
         let plan = write_base(&pool, &cluster, &self.base, &options)?;
-        record_file.commit(&encode_command_file(&plan.era.to_command(), &cluster)?)?;
+        let file = CommandFile::new(plan.era.to_command(), plan.sealing_key, &cluster);
+        record_file.commit(&file.encode()?)?;
         let (report, text) = describe_plan(&plan, &cluster);
         output.print(
             &report,
@@ -198,7 +220,7 @@ pub fn describe_plan(plan: &Plan, cluster: &ClusterFile) -> (Value, String) {
         "tolerated_fault_count": record.count_tolerated_faults(),
         "current_nodes": plan.current_nodes,
         "unreached_height": plan.unreached_height,
-        "command_count": record.commands.len(),
+        "command_count": record.open_commands(plan.sealing_key.as_ref()).map(|it| it.len()),
     });
     let (era, base_height) = (record.era, record.base_height());
     let current_nodes = Vec::from_iter(plan.current_nodes.iter().copied());

@@ -1,6 +1,6 @@
 //! What a restored base keeps besides the balances.
 
-use super::{create_backup, remove_directories};
+use super::{DATA_DIRECTORIES, create_backup, remove_directories};
 use crate::admin::CLUSTER;
 use crate::fixture::Fixture;
 use crate::format_1::{assert_statements_unchanged, copy_format};
@@ -8,8 +8,6 @@ use crate::import_dates::{
     run_until_settled, start_cluster_with_short_id_window, wait_for_id_expiry,
 };
 use crate::pruned_statements::advance_time;
-
-const DATA_DIRECTORIES: [&str; 4] = ["node-0/data", "node-1/data", "node-2/data", "node-3/data"];
 
 fn wait_for_history(cluster: &Fixture) {
     (cluster.run(&format!("status --wait 2m --history {CLUSTER}"))).expect_code(0);

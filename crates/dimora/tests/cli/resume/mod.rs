@@ -1,6 +1,8 @@
 //! Resumption after the loss of more than f disks.
 
 mod kept_state;
+mod lost_commands;
+mod positions;
 mod records;
 mod running_watch;
 
@@ -15,6 +17,8 @@ use crate::gateway_fixture::Gateway;
 use crate::guide::run_page;
 use crate::ledger::{OFFLINE, ONLINE, read_ledger, select_fields, wait_for_directory};
 use crate::ledger_watch::{AUDITOR, read_lines, register_auditor};
+
+const DATA_DIRECTORIES: [&str; 4] = ["node-0/data", "node-1/data", "node-2/data", "node-3/data"];
 
 fn send_transfer(cluster: &Fixture, number: u32) -> Value {
     let id = format_id(number);
@@ -101,10 +105,7 @@ fn backup_alone_rolls_back_receipts_and_cursors_but_no_command() {
     let old_lines = read_lines(&cluster, AUDITOR);
     execute_command(&cluster, "withdraw --bank bank-2 --amount 1000021.00+EUR").expect_code(0);
     execute_command(&cluster, "suspend-bank --bank bank-3").expect_code(0);
-    remove_directories(
-        &cluster,
-        &["node-0/data", "node-1/data", "node-2/data", "node-3/data"],
-    );
+    remove_directories(&cluster, &DATA_DIRECTORIES);
     cluster
         .run("local resume --dir .")
         .expect_error(2, "no data directory or backup");
@@ -161,10 +162,7 @@ fn backup_alone_rolls_back_receipts_and_cursors_but_no_command() {
         .expect_code(0);
 
     // The next disaster loses the whole of era 1, with the commands that it has repeated.
-    remove_directories(
-        &cluster,
-        &["node-0/data", "node-1/data", "node-2/data", "node-3/data"],
-    );
+    remove_directories(&cluster, &DATA_DIRECTORIES);
     cluster
         .run("local resume --dir . --backup backup")
         .expect_code(0);

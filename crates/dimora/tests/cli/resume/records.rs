@@ -5,7 +5,7 @@ use std::process::Child;
 
 use rustix::process::Signal;
 
-use super::{create_backup, remove_directories, send_transfer, verify_receipt};
+use super::{DATA_DIRECTORIES, create_backup, remove_directories, send_transfer, verify_receipt};
 use crate::admin::{CLUSTER, run_as_operator};
 use crate::fixture::{Fixture, Run, wait_until};
 
@@ -169,52 +169,66 @@ fn node_that_returns_from_the_old_era_stops_and_then_joins_without_its_later_blo
     assert_eq!(send_transfer(&cluster, 3)["is_duplicate"], false);
 }
 
-/// The same steps before the era's start are those of the runbook.
-#[test]
-fn second_installation_of_a_record_does_not_start_its_era_again() {
-    let cluster = Fixture::start_cluster(4);
-    create_backup(&cluster);
-    let names = ["node-0/data", "node-1/data", "node-2/data", "node-3/data"];
-    remove_directories(&cluster, &names);
+const START_COMMAND: &str = "resume start low.json low-0.json low-1.json low-2.json";
+
+/// Runs an era, and installs its record again on nodes that have lost their disks and markers, and whose
+/// owners have a cluster file from before the era. Returns the operators' file, which has the era.
+fn install_record_again(cluster: &Fixture) -> String {
+    create_backup(cluster);
+    remove_directories(cluster, &DATA_DIRECTORIES);
     let old_file = cluster.read_file("cluster.toml");
-    (cluster.run(&format!(
-        "resume plan backup --base low --output low.json {CLUSTER}"
-    )))
-    .expect_code(0);
+    let plan = format!("resume plan backup --base low --output low.json {CLUSTER}");
+    cluster.run(&plan).expect_code(0);
     for operator in [1, 2] {
-        run_as_operator(&cluster, operator, "sign low.json").expect_code(0);
+        run_as_operator(cluster, operator, "sign low.json").expect_code(0);
     }
-    (0..4).for_each(|node| drop(install_record(&cluster, "low", node).expect_code(0)));
-    let start = format!("resume start low.json low-0.json low-1.json low-2.json {CLUSTER}");
-    cluster.run(&start).expect_code(0);
+    (0..4).for_each(|node| drop(install_record(cluster, "low", node).expect_code(0)));
+    (cluster.run(&format!("{START_COMMAND} {CLUSTER}"))).expect_code(0);
     cluster.run("local start --dir .").expect_code(0);
-    send_transfer(&cluster, 3);
+    send_transfer(cluster, 3);
     let new_file = cluster.read_file("cluster.toml");
 
-    // Nodes 0 and 1 lose their markers too, and the owners of the others still have the old file.
-    remove_directories(&cluster, &names);
-    for (node, file) in [
-        (0, &new_file),
-        (1, &new_file),
-        (2, &old_file),
-        (3, &old_file),
-    ] {
-        if file == &new_file {
-            fs::remove_file(cluster.get_path(&format!("node-{node}/node.started"))).unwrap();
-        }
-        cluster.write_file("cluster.toml", file);
+    remove_directories(cluster, &DATA_DIRECTORIES);
+    cluster.write_file("cluster.toml", &old_file);
+    for node in 0..4 {
+        fs::remove_file(cluster.get_path(&format!("node-{node}/node.started"))).unwrap();
         fs::remove_file(cluster.get_path(&format!("low-{node}.json"))).unwrap();
-        install_record(&cluster, "low", node).expect_code(0);
+        install_record(cluster, "low", node).expect_code(0);
     }
-    cluster.write_file("cluster.toml", &new_file);
-    let _processes = [0, 1, 2, 3].map(|node| NodeProcess::spawn(&cluster, node));
+    new_file
+}
+
+fn assert_era_does_not_start(cluster: &Fixture) {
+    let _processes = [0, 1, 2, 3].map(|node| NodeProcess::spawn(cluster, node));
     wait_until("every node runs", || {
         let nodes = cluster.get_status()["nodes"].take();
         (nodes.as_array()).is_some_and(|nodes| nodes.iter().all(|node| !node["role"].is_null()))
     });
-    (cluster.run_as_bank(1, "account balance --timeout 5s")).expect_code(3);
+    let run = cluster.run_as_bank(1, "account balance --timeout 5s");
+    assert!(run.code != 0, "the era has started again");
+    run.expect_code(3);
     assert_eq!(
         cluster.get_status()["problems"][0]["kind"],
         "awaiting_ledger"
     );
+}
+
+/// The same steps before the era's start are those of the runbook.
+#[test]
+fn second_installation_of_a_record_does_not_start_its_era_again() {
+    let cluster = Fixture::start_cluster(4);
+    let new_file = install_record_again(&cluster);
+    cluster.write_file("cluster.toml", &new_file);
+    (cluster.run(&format!("{START_COMMAND} {CLUSTER}"))).expect_error(2, "has started already");
+    assert_era_does_not_start(&cluster);
+}
+
+/// Every party then has the inputs of the first start. See `journal/resumption.md`.
+#[test]
+#[should_panic(expected = "the era has started again")]
+fn era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too() {
+    let cluster = Fixture::start_cluster(4);
+    install_record_again(&cluster);
+    (cluster.run(&format!("{START_COMMAND} {CLUSTER}"))).expect_code(0);
+    assert_era_does_not_start(&cluster);
 }
