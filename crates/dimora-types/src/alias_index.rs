@@ -10,7 +10,7 @@ use caseless::Caseless as _;
 use unicode_normalization::UnicodeNormalization as _;
 use unicode_security::skeleton;
 
-use crate::admin::AdminError;
+use crate::admin_error::AdminError;
 use crate::bank::{Bank, Label, is_bic};
 use crate::ids::BankId;
 

@@ -14,8 +14,6 @@ use crate::request::SignedRequest;
 use crate::request_list::RequestList;
 use crate::signed::{Signable, Signed};
 
-pub const MAX_BATCH_REQUEST_COUNT: usize = 1024;
-
 /// The limit on the encoded requests of one batch. The largest request fits.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
 

@@ -9,12 +9,14 @@ use serde::{Deserialize, Serialize};
 use crate::admin::SignedCommand;
 use crate::batch::SignedBatch;
 use crate::batch_verifier::BatchVerifier;
-use crate::committee::{Committee, MAX_NODE_COUNT};
+use crate::committee::Committee;
 use crate::encoding::decode_list;
 use crate::hash::Digest;
 use crate::ids::{Height, NodeId, Timestamp};
-use crate::keys::{Signature, compute_signing_digest};
+use crate::keys::compute_signing_digest;
+use crate::limits::MAX_NODE_COUNT;
 use crate::proposal::SignedProposal;
+use crate::reply_signature::ReplySignature;
 use crate::request::SignedRequest;
 use crate::rule_version::RuleVersion;
 use crate::signed::{Signable, Signed, has_distinct_signers};
@@ -144,24 +146,6 @@ impl Signable for BlockHeader {
 
 /// One node's attestation that a block is committed, durable and executed with this result.
 pub type Reply = Signed<BlockHeader>;
-
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct ReplySignature {
-    pub node: NodeId,
-    pub signature: Signature,
-}
 
 /// f+1 matching replies, of which at least one is from a correct node.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::committee::{Committee, MAX_NODE_COUNT};
+use crate::committee::Committee;
 use crate::encoding::decode_list;
 use crate::hash::{Link, Tip};
 use crate::ids::{InstanceId, InstanceView, NodeId};
+use crate::limits::MAX_NODE_COUNT;
 use crate::proposal::SignedProposal;
 use crate::signed::has_distinct_signers;
 use crate::statement::{Ack, Phase, SignedStatement};

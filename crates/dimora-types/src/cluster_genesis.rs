@@ -6,9 +6,9 @@ use crate::bank::Bank;
 use crate::cluster::ClusterFileError;
 use crate::cluster_spec::{BankSpec, ClusterSpec};
 use crate::directory::Directory;
+use crate::limits::MAX_CURRENCY_COUNT;
 use crate::money::Amount;
 use crate::node_table::NodeTable;
-use crate::outcome::MAX_CURRENCY_COUNT;
 
 pub(crate) fn check_amounts(banks: &[BankSpec]) -> Result<(), ClusterFileError> {
     let mut currencies = BTreeSet::new();

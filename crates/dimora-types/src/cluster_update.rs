@@ -7,14 +7,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{AdminAction, AdminError, OperatorSignature, SignedCommand};
-use crate::block::ReplySignature;
-use crate::committee::MAX_NODE_COUNT;
+use crate::admin::{AdminAction, OperatorSignature, SignedCommand};
+use crate::admin_error::AdminError;
 use crate::directory::Directory;
 use crate::encoding::decode_list;
 use crate::hash::{Digest, hash_value};
 use crate::ids::{Height, NodeId};
 use crate::keys::{PublicKey, compute_signing_digest};
+use crate::limits::MAX_NODE_COUNT;
+use crate::reply_signature::ReplySignature;
 use crate::signed::has_distinct_signers;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

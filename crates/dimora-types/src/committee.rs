@@ -8,10 +8,8 @@ use crate::era::Era;
 use crate::hash::Digest;
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, View};
 use crate::keys::{KeyError, PublicKey};
+use crate::limits::MAX_NODE_COUNT;
 use crate::node_table::{FormerKey, KeyChanges, NodeTable, Revocation};
-
-pub const MAX_NODE_COUNT: usize = 31;
-pub const MAX_INSTANCE_COUNT: usize = MAX_NODE_COUNT / 3 + 1;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommitteeError {

@@ -5,9 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::committee::MAX_INSTANCE_COUNT;
 use crate::encoding::decode_list;
 use crate::ids::{BankId, Height, NodeId, Timestamp, View};
+use crate::limits::MAX_INSTANCE_COUNT;
 use crate::signed::Signable;
 
 pub const MAX_HELD_BATCH_COUNT: usize = 32;

@@ -8,7 +8,7 @@ use crate::account::AccountEntry;
 use crate::currency::Currency;
 use crate::encoding::decode_list;
 use crate::ids::BankId;
-use crate::outcome::MAX_CURRENCY_COUNT;
+use crate::limits::MAX_CURRENCY_COUNT;
 
 /// The longest time for which a node holds a poll.
 pub const MAX_POLL_WAIT: Duration = Duration::from_secs(2);

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::committee::MAX_NODE_COUNT;
 use crate::complaint::{Complaint, Finding};
 use crate::encoding::{self, decode_list};
 use crate::hash::{Digest, hash_value};
 use crate::ids::View;
+use crate::limits::MAX_NODE_COUNT;
 use crate::proposal::SignedProposal;
 use crate::signed::{Signable, Signed};
 use crate::varint::build_decode_error;

@@ -9,13 +9,13 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{MAX_OPERATOR_COUNT, OperatorSignature};
+use crate::admin::OperatorSignature;
 use crate::cluster::ClusterFile;
-use crate::committee::MAX_NODE_COUNT;
 use crate::encoding::decode_list;
 use crate::hash::{Digest, hash_value};
 use crate::ids::{Height, NodeId};
 use crate::keys::{PublicKey, SecretKey, compute_signing_digest};
+use crate::limits::{MAX_NODE_COUNT, MAX_OPERATOR_COUNT};
 
 /// One node process that may vote from genesis.
 #[derive(

@@ -132,3 +132,6 @@ impl From<View> for InstanceView {
         }
     }
 }
+
+/// Orders prepared proposals: a later view wins, and within a view a greater height wins.
+pub type Rank = (InstanceView, Height);

@@ -11,12 +11,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::batch::SignedBatch;
 use crate::block::{BlockCertificate, Reply};
 use crate::certificate::{CutCertificate, ProposalCertificate, ViewCertificate};
-use crate::committee::{MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
 use crate::complaint::Complaint;
 use crate::encoding::decode_list;
 use crate::evidence::Evidence;
 use crate::hash::{Digest, Tip};
 use crate::ids::{Height, InstanceId, InstanceView, NodeId, Timestamp};
+use crate::limits::{MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
 use crate::node_table::KeyChanges;
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
@@ -24,9 +24,6 @@ use crate::signed::Signed;
 use crate::state_transfer::{StateRequest, StateResponse};
 use crate::statement::SignedStatement;
 use crate::view_change::{NewView, ViewChange};
-
-/// The limit on one encoded [`PeerMessage`].
-pub const MAX_PEER_MESSAGE_BYTES: usize = 4 << 20;
 
 /// The limit on one [`Fetch::Tips`]. It covers a round trip of proposals in f lanes.
 pub const MAX_FETCHED_TIP_COUNT: usize = 64;

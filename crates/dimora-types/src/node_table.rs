@@ -12,12 +12,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::AdminError;
+use crate::admin_error::AdminError;
 use crate::bank::Label;
-use crate::committee::MAX_NODE_COUNT;
 use crate::encoding::decode_list;
 use crate::ids::{Height, NodeId, View};
 use crate::keys::PublicKey;
+use crate::limits::MAX_NODE_COUNT;
 
 pub const MAX_FORMER_KEY_COUNT: usize = 1024;
 

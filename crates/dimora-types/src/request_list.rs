@@ -15,10 +15,9 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashMapExt, HashSet};
 
-use crate::batch::MAX_BATCH_REQUEST_COUNT;
 use crate::encoding::{DecodeError, read_shared_bytes};
 use crate::keys::Signature;
-use crate::message::MAX_PEER_MESSAGE_BYTES;
+use crate::limits::{MAX_BATCH_REQUEST_COUNT, MAX_PEER_MESSAGE_BYTES};
 use crate::request::SignedRequest;
 use crate::request_row::{RequestRow, SIGNATURE_BYTES, Sender};
 use crate::varint::{build_decode_error, push_varints, read_varint};

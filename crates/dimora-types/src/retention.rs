@@ -8,10 +8,10 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::AdminError;
-use crate::committee::MAX_NODE_COUNT;
+use crate::admin_error::AdminError;
 use crate::encoding::decode_list;
 use crate::ids::{Height, NodeId};
+use crate::limits::MAX_NODE_COUNT;
 
 /// The default lets no node delete anything. No field is a time, because a clock error must not
 /// delete history.

@@ -5,10 +5,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::committee::{Committee, MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
+use crate::committee::Committee;
 use crate::encoding::decode_list;
 use crate::hash::Tip;
 use crate::ids::{Height, InstanceView};
+use crate::limits::{MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
 use crate::signed::{Signable, Signed};
 
 pub type SignedStatement = Signed<Statement>;

@@ -5,14 +5,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::certificate::ProposalCertificate;
-use crate::committee::{Committee, MAX_NODE_COUNT};
+use crate::committee::Committee;
 use crate::encoding::decode_list;
 use crate::hash::Tip;
-use crate::ids::{Height, InstanceId, InstanceView};
+use crate::ids::{Height, InstanceId, InstanceView, Rank};
+use crate::limits::MAX_NODE_COUNT;
 use crate::signed::{Signable, Signed, has_distinct_signers};
-
-/// Orders prepared proposals: a later view wins, and within a view a greater height wins.
-pub type Rank = (InstanceView, Height);
 
 /// The signer's promise to vote in no view below `view`, with its state when it made the promise.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

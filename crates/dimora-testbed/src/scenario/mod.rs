@@ -19,7 +19,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dimora_types::committee::MAX_NODE_COUNT;
+use dimora_types::MAX_NODE_COUNT;
 use serde::Deserialize;
 
 pub use action::{Action, BankFaultMode};

@@ -1,10 +1,10 @@
 //! The start of an era, and the check on one that a node reports rather than the operators.
 
 use super::{ClusterFile, ClusterFileError};
-use crate::block::ReplySignature;
 use crate::cluster_chain::build_update_error;
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::ids::NodeId;
+use crate::reply_signature::ReplySignature;
 
 impl ClusterFile {
     /// Returns the confirmations with which the current era has started. Era 0 has none.

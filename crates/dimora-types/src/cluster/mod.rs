@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
-use crate::admin::{AdminAction, AdminError};
+use crate::admin::AdminAction;
+use crate::admin_error::AdminError;
 use crate::bank::Label;
 use crate::cluster_chain::UpdateChain;
 use crate::cluster_genesis::{build_genesis_directory, check_amounts};
@@ -25,9 +26,9 @@ use crate::committee::{Committee, CommitteeError};
 use crate::directory::Directory;
 use crate::hash::Digest;
 use crate::ids::NodeId;
+use crate::limits::MAX_CURRENCY_COUNT;
 use crate::money::Money;
 use crate::node_table::{NodeTable, is_socket_address};
-use crate::outcome::MAX_CURRENCY_COUNT;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterFileError {

@@ -8,7 +8,8 @@ mod eras;
 
 use std::sync::Arc;
 
-use crate::admin::{AdminAction, AdminError, SignedCommand};
+use crate::admin::{AdminAction, SignedCommand};
+use crate::admin_error::AdminError;
 use crate::cluster::ClusterFileError;
 use crate::cluster_update::{ClusterUpdate, UpdateError};
 use crate::directory::Directory;

@@ -8,7 +8,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BlockResults, BlockSummary, LedgerEvent, StoredOutcome, compute_content_digest};
-use crate::admin::{AdminAction, AdminError, SignedCommand};
+use crate::admin::{AdminAction, SignedCommand};
+use crate::admin_error::AdminError;
 use crate::block::Block;
 use crate::cut_off::Day;
 use crate::encoding::decode;

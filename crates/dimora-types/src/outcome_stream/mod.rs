@@ -11,7 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::content::{
     ContentError, DecidedOutcome, DecidedTransfer, append_block_content, decode_block_content,
 };
-use crate::admin::{AdminError, SignedCommand};
+use crate::admin::SignedCommand;
+use crate::admin_error::AdminError;
 use crate::cut_off::Day;
 use crate::hash::{Digest, Hasher};
 use crate::ids::{BankId, Height, Timestamp};
