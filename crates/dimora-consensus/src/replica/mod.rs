@@ -151,8 +151,7 @@ impl Core for Replica {
         // The status reports the same count, so a node that shows a quorum also admits requests.
         let voting_node_count = self.peers.count_voting_nodes(&self.env, now.uptime);
         let has_quorum = voting_node_count >= self.env.committee.quorum();
-        let is_ready = self.env.is_voting() && !self.synchronizer.block_sync().is_rejoining();
-        if self.outbox.is_halted() || !is_ready || !has_quorum {
+        if self.outbox.is_halted() || !self.env.is_voting() || !has_quorum {
             return Admission::Unavailable {
                 role: self.env.role,
                 voting_node_count,

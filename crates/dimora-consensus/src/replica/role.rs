@@ -32,7 +32,9 @@ impl Replica {
         if let Some(role) = self.recovery.get_role() {
             return role;
         }
-        let is_behind = self.synchronizer.block_sync().is_far_behind()
+        let block_sync = self.synchronizer.block_sync();
+        let is_behind = block_sync.is_far_behind()
+            || block_sync.is_rejoining()
             || self.committer.is_disk_stalled(self.env.uptime());
         if is_behind {
             Role::CatchingUp

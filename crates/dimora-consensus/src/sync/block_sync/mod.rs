@@ -82,8 +82,8 @@ impl BlockSync {
         self.is_far_behind
     }
 
-    /// Returns true while the node still fetches the blocks that it has missed. It may vote by then, but a
-    /// bank's receipt would wait for all of those blocks.
+    /// Returns true while the node still fetches the blocks that it has missed. It does not vote meanwhile,
+    /// because it could ack no batch, and its peers would count it towards their quorum.
     pub fn is_rejoining(&self) -> bool {
         self.is_rejoining && self.needs_ranges
     }

@@ -272,7 +272,7 @@ fn blocks_that_await_execution_stay_within_the_byte_budgets_of_the_lanes() -> Te
 }
 
 #[test]
-fn node_that_votes_again_refuses_banks_until_it_has_the_missed_blocks() -> TestResult {
+fn node_neither_votes_nor_serves_banks_until_it_has_the_missed_blocks() -> TestResult {
     let mut config = SimulationConfig::new(4, 4).with_interval(from_ms(20));
     config.execution_time_per_transfer = from_ms(2);
     let (mut simulation, node) = (Simulation::new(config), NodeId(3));
@@ -283,14 +283,19 @@ fn node_that_votes_again_refuses_banks_until_it_has_the_missed_blocks() -> TestR
     simulation.stop_load(load);
     simulation.run_for(from_s(2))?;
     simulation.start_node(node);
-    let is_voting = |it: &Simulation| it.get_status(node).map(|it| it.role) == Some(Role::Voting);
-    assert!(simulation.run_until(from_s(5), is_voting)?);
+    let has_role = |it: &Simulation, role| it.get_status(node).map(|it| it.role) == Some(role);
+    assert!(simulation.run_until(from_s(5), |it| has_role(it, Role::CatchingUp))?);
     simulation.run_for(from_ms(200))?;
     assert!(get_block_height(&simulation, node) + 400 < simulation.history().height());
+    let peer_status = simulation.get_status(NodeId(0)).unwrap();
+    assert_eq!(peer_status.voting_node_count, 3);
 
     let refusal_count = simulation.record().refusal_count;
     let request = simulation.submit_probe(node);
     assert!(simulation.run_until(from_s(1), |it| it.record().refusal_count > refusal_count)?);
+    assert!(simulation.run_until(from_s(5), |it| has_role(it, Role::Voting))?);
+    let durable_height = simulation.get_status(node).unwrap().nodes[node.index()].block_height;
+    assert!(durable_height + 100 > simulation.history().height());
     measure_catch_up(&mut simulation, node)?;
     assert!(simulation.run_until(from_s(2), |it| !it.is_pending(&request))?);
     Ok(())
