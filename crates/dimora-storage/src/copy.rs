@@ -56,6 +56,7 @@ impl LedgerCopy {
             CopyScope::History => tolerate_damage(StoredHistory::read(&directory))?.flatten(),
         };
         let log = Arc::new(LogReader::open(directory, options.archive.clone())?);
+        log.split_at_gaps()?;
         open_log(&log, 0, &manifest)?;
         let certificate = (find_certificate(&log, cluster)?.0).ok_or(VerifyError::NoCertificate)?;
         let last_height = certificate.header.height;

@@ -37,6 +37,7 @@ pub(crate) const CHECKPOINT_NAME: &str = "checkpoint";
 pub(crate) const HISTORY_NAME: &str = "history";
 pub(crate) const ARCHIVE_LIST_NAME: &str = "archive-list";
 pub(crate) const UNCONFIRMED_NAME: &str = "unconfirmed-heights";
+pub(crate) const GAPS_NAME: &str = "log-gaps";
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 /// Makes the files with [`STAGED_PREFIX`] count.
 pub(crate) const COMMIT_NAME: &str = "staged.commit";
@@ -134,7 +135,7 @@ pub(crate) enum FileKind {
     Scratch,
 }
 
-const FIXED_NAMES: [(&str, FileKind); 17] = [
+const FIXED_NAMES: [(&str, FileKind); 18] = [
     (JOURNAL_NAME, FileKind::Journal),
     (SPARE_NAME, FileKind::Journal),
     (PREVIOUS_NAME, FileKind::Journal),
@@ -144,6 +145,7 @@ const FIXED_NAMES: [(&str, FileKind); 17] = [
     (HISTORY_NAME, FileKind::History),
     (ARCHIVE_LIST_NAME, FileKind::ArchiveList),
     (UNCONFIRMED_NAME, FileKind::UnconfirmedHeights),
+    (GAPS_NAME, FileKind::Marker),
     (DAMAGE_MARKER_NAME, FileKind::Marker),
     (LOG_DAMAGE_MARKER_NAME, FileKind::Marker),
     (PRUNED_MARKER_NAME, FileKind::Marker),

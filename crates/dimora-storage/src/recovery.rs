@@ -97,6 +97,9 @@ pub(crate) fn recover(
             start_segment(log, appender, scan.as_ref(), sequences)?
         }
         None => {
+            if let Some(last_height) = scanned_height.filter(|_| has_new_snapshot) {
+                log.add_gap(last_height + 1)?;
+            }
             let appender = LogAppender::create(directory, executor.last_proposal().cloned())?;
             start_segment(log, appender, scan.as_ref(), sequences)?
         }

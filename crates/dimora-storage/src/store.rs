@@ -54,6 +54,7 @@ impl Store {
         let directory = directory.with_restoration();
         let mut log = LogReader::open(directory.clone(), options.archive.clone())?;
         log.exclude_unchecked_segments()?;
+        log.load_gaps()?;
         let log = Arc::new(log);
         clean_directory(&log.directory)?;
         if let Some(Err(error)) = log.archive.as_ref().map(clean_directory)

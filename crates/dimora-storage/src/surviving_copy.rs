@@ -66,6 +66,12 @@ impl SurvivingCopy {
         })
     }
 
+    /// Returns the maximal ranges of stored blocks, in ascending order.
+    pub fn list_block_ranges(&self) -> Result<Vec<RangeInclusive<Height>>> {
+        self.log.list_block_ranges()
+    }
+
+    /// Returns the first and the last block. Those in between may be missing.
     pub fn get_heights(&self) -> RangeInclusive<Height> {
         self.log.get_first_height()..=self.log.get_last_height()
     }

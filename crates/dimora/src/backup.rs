@@ -147,9 +147,17 @@ impl CreateOptions {
                  entries of its own blocks"
             ));
         }
+        if let Some(height) = report.omitted_height.filter(|_| !self.snapshot) {
+            print_diagnostic(format_args!(
+                "warning: the backup lacks the node's blocks up to {height}, because a snapshot \
+                 has left a gap between those and block {}",
+                report.first_height
+            ));
+        }
         // Only the node's whole record of payments may silence the alert on old backups.
         if !self.snapshot
             && !report.lacks_archived_blocks
+            && report.omitted_height.is_none()
             && let Err(error) = record_time(&self.data_dir, &cluster, start_time)
         {
             print_diagnostic(format_args!(

@@ -136,6 +136,9 @@ fn build_json(report: &LedgerReport) -> Value {
         "transfer_count": report.certified_transfer_count,
         "chain_hash": header.map(|header| header.chain_hash).unwrap_or_default(),
         "state_hash": report.state_hash.and(header).map(|header| header.state_hash),
+        "earlier_ranges": (report.earlier_ranges.iter())
+            .map(|range| [range.start(), range.end()])
+            .collect::<Vec<_>>(),
         "uncertified_block_count": report.uncertified_block_count,
         "uncertified_transfer_count": report.transfer_count - report.certified_transfer_count,
         "is_checkpoint_unconfirmed": report.is_checkpoint_unconfirmed,
@@ -174,6 +177,14 @@ fn format_report(report: &LedgerReport) -> Result<String> {
              evidence and history without a running hash were not checked. If the node has an \
              archive directory, pass --archive.",
         );
+    }
+    for range in &report.earlier_ranges {
+        write!(
+            text,
+            "\nBefore a gap from a snapshot: blocks {} to {}, with a valid chain and valid signatures.",
+            range.start(),
+            range.end()
+        )?;
     }
     if report.is_checkpoint_unconfirmed {
         text.push_str(

@@ -46,7 +46,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
         service.set_storage_figures(StorageFigures {
             // It is read first, so that the figures below have every finding of that pass.
             has_scrubbed_all: reader.has_scrubbed_all(),
-            oldest_block_height: reader.get_first_height(),
+            oldest_block_height: reader.get_contiguous_first_height(),
             backup_age: reader.get_last_backup_time().and_then(compute_backup_age),
             awaited_height: (reader.get_awaited_height()).filter(|_| !reader.is_awaiting_pages()),
             damaged_height: reader.get_damaged_height(),

@@ -132,7 +132,7 @@ impl BlockSource {
     /// The core announces the height, so that a peer can tell pruned blocks from a slow source.
     async fn report_first_height(self: Arc<Self>) {
         loop {
-            let height = self.reader.get_first_height();
+            let height = self.reader.get_contiguous_first_height();
             self.context.send_input(Input::FirstBlockHeight(height));
             sleep(FIRST_HEIGHT_INTERVAL).await;
         }

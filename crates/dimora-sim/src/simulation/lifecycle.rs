@@ -243,7 +243,7 @@ impl Simulation {
         }
         let (committee, first_height) = (
             Self::merge_keys(&cluster, executor.ledger()),
-            reader.get_first_height(),
+            reader.get_contiguous_first_height(),
         );
         let identity = self.get_identity(node);
         let host = &mut self.hosts[index];

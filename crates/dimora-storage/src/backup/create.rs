@@ -39,6 +39,8 @@ pub struct BackupReport {
     pub is_history_incomplete: bool,
     /// True if the node has archived blocks from before the backup's first.
     pub lacks_archived_blocks: bool,
+    /// The last block that the node holds before a gap from a snapshot, if the backup starts after it.
+    pub omitted_height: Option<Height>,
 }
 
 /// Makes `target`, which is empty or an earlier backup, a backup of `source`. On any failure it
@@ -145,6 +147,7 @@ pub fn create_backup(
         copied_bytes,
         reused_bytes,
         lacks_archived_blocks: archived_height.is_some_and(|height| height < first_height),
+        omitted_height: (source.last_gap.map(|gap| gap.start - 1)).filter(|it| *it < first_height),
         is_history_incomplete: first_height > 1 && !state.has_history_from(first_height),
     })
 }

@@ -1,6 +1,8 @@
 //! The files of a data directory that a backup copies, as they were at one moment.
 
-use dimora_types::{ClusterFile, Evidence};
+use std::ops::Range;
+
+use dimora_types::{ClusterFile, Evidence, Height};
 
 use super::earlier::EarlierBackup;
 use super::segments::SegmentPlan;
@@ -14,7 +16,9 @@ use crate::log::{ArchiveList, LogReader};
 pub(super) struct Source {
     pub state: StateCandidate,
     pub evidence_views: Vec<u64>,
+    /// The segments after `last_gap`.
     pub log: LogReader,
+    pub last_gap: Option<Range<Height>>,
     pub plan: SegmentPlan,
 }
 
@@ -33,6 +37,7 @@ impl Source {
             ArchiveList::check_archive(directory, archive)?;
         }
         log.select_archived_segments()?;
+        let last_gap = log.split_at_gaps()?.pop().map(|(_, gap)| gap);
         let heights = log.list_segments();
         let stored = state.state.as_ref().ok().and_then(Option::as_ref);
         let checkpoint_height = stored.map_or(0, |state| state.ledger.height());
@@ -54,6 +59,7 @@ impl Source {
             state,
             evidence_views,
             log,
+            last_gap,
             plan,
         })
     }

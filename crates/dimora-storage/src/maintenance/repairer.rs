@@ -190,6 +190,7 @@ impl Repairer {
         (self.reader.headers)
             .add_unconfirmed(&unconfirmed, || install_segment(log, directory, appender))?;
         self.reader.state.damage.clear_blocks(&heights);
+        log.close_gaps(heights.clone())?;
         if heights.start == 1 {
             set_pruned_marker(&self.reader, false)?;
         }

@@ -192,6 +192,7 @@ impl Scrubber {
             .map_or(heights.start, |(height, _)| height.saturating_add(1));
         let gap = stored_end.min(heights.end)..heights.end;
         if gap.end - gap.start > DEFAULT_GAP_BLOCK_COUNT
+            || log.list_gaps().contains(&gap)
             || !gap.is_empty() && has_unchecked_segments
         {
             return self.report_gap(heights.start, gap);

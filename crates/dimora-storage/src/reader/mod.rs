@@ -5,7 +5,7 @@ mod health;
 mod history;
 mod pruning;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -55,6 +55,17 @@ impl Reader {
     /// The height of the oldest block that the log is meant to hold.
     pub fn get_first_height(&self) -> Height {
         self.log.get_first_height()
+    }
+
+    /// Like [`Self::get_first_height`], without the blocks before a gap that a snapshot has left. It is the
+    /// height that the node announces.
+    pub fn get_contiguous_first_height(&self) -> Height {
+        self.log.get_contiguous_first_height()
+    }
+
+    /// Returns the maximal ranges of stored blocks, in ascending order. It reads every segment's table.
+    pub fn list_block_ranges(&self) -> Result<Vec<RangeInclusive<Height>>> {
+        self.log.list_block_ranges()
     }
 
     /// The height of the newest durable block.

@@ -1,8 +1,9 @@
 //! Verifies the checksums of a directory's files.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use dimora_types::{ClusterFile, Evidence};
+use dimora_types::{ClusterFile, Evidence, Height};
 use rayon::prelude::*;
 
 use super::{VerifyError, VerifyOptions};
@@ -14,8 +15,8 @@ use crate::headers::read_headers;
 use crate::ids::PageFile;
 use crate::index::Run;
 use crate::layout::{
-    CHECKPOINT_NAME, COPY_SUFFIX, EVIDENCE_NAMES, HEADER_NAMES, HISTORY_NAME, IDENTITY_NAME,
-    JOURNAL_NAME, OUTCOME_NAMES, UNCONFIRMED_NAME,
+    CHECKPOINT_NAME, COPY_SUFFIX, EVIDENCE_NAMES, GAPS_NAME, HEADER_NAMES, HISTORY_NAME,
+    IDENTITY_NAME, JOURNAL_NAME, OUTCOME_NAMES, UNCONFIRMED_NAME,
 };
 use crate::log::LogReader;
 use crate::outcomes::BlockRecord;
@@ -29,7 +30,10 @@ pub(super) struct OpenFiles {
     pub evidence_views: Vec<u64>,
     pub state: Option<StoredState>,
     pub history: Option<StoredHistory>,
+    /// The segments after the last gap that a snapshot has left.
     pub log: Arc<LogReader>,
+    /// Each such gap, with the segments before it.
+    pub earlier_parts: Vec<(LogReader, Range<Height>)>,
 }
 
 impl OpenFiles {
@@ -53,6 +57,10 @@ impl OpenFiles {
         }
         let log = Arc::new(LogReader::open(directory.clone(), options.archive.clone())?);
         log.select_archived_segments()?;
+        let earlier_parts = log.split_at_gaps()?;
+        for (part, _) in &earlier_parts {
+            part.pin_segments(part.list_segments())?;
+        }
         log.pin_segments(log.list_segments())?;
         let checkpoint_height = state.as_ref().map_or(0, |state| state.ledger.height());
         if checkpoint_height + 1 < log.get_first_height() {
@@ -64,6 +72,7 @@ impl OpenFiles {
             state,
             history,
             log,
+            earlier_parts,
         })
     }
 }
@@ -78,6 +87,7 @@ pub(super) fn check_derived_files(
         let first_name = name.strip_suffix(COPY_SUFFIX).unwrap_or(&name);
         if [
             CHECKPOINT_NAME,
+            GAPS_NAME,
             HISTORY_NAME,
             IDENTITY_NAME,
             UNCONFIRMED_NAME,

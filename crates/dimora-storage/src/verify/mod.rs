@@ -7,6 +7,7 @@ mod records;
 mod replay;
 mod unique_ids;
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -59,6 +60,9 @@ impl Default for VerifyOptions {
 pub struct LedgerReport {
     pub first_height: Height,
     pub last_height: Height,
+    /// The blocks before the gaps that snapshots have left. Each range has valid checksums and signatures,
+    /// and is one hash chain. No other field counts them.
+    pub earlier_ranges: Vec<RangeInclusive<Height>>,
     /// The last block with a certificate under unrevoked keys, which covers all earlier ones.
     pub certified_height: Height,
     /// The blocks after it. Their signatures are valid, but nothing shows that they were committed.
@@ -110,6 +114,7 @@ pub fn verify_ledger(
         state,
         history,
         log,
+        earlier_parts,
     } = retry_read(|| OpenFiles::open(&directory, cluster, &options))?;
     if options.checks_files {
         files::check_derived_files(&directory, state.as_ref(), history.as_ref())?;
@@ -119,6 +124,9 @@ pub fn verify_ledger(
         for heights in log.list_sealed_ranges() {
             log.scan_segment(heights.start)?.check_sealed()?;
         }
+    }
+    for (part, gap) in &earlier_parts {
+        check_earlier_part(part, gap.start - 1, cluster, &options)?;
     }
     let certified_header = find_certificate(&log, cluster)?.0.map(|it| it.header);
     let certified_height = certified_header.map_or(0, |header| header.height);
@@ -136,6 +144,10 @@ pub fn verify_ledger(
     let mut report = LedgerReport {
         first_height,
         last_height,
+        earlier_ranges: (earlier_parts.iter())
+            .map(|(part, gap)| part.get_first_height()..=gap.start - 1)
+            .filter(|range| !range.is_empty())
+            .collect(),
         certified_height,
         certified_header,
         uncertified_block_count: last_height - certified_height.max(first_height - 1),
@@ -202,6 +214,27 @@ impl LedgerReport {
             self.certified_transfer_count = self.transfer_count;
         }
     }
+}
+
+/// Checks the blocks of `log` up to `last_height`, which a gap separates from the checkpoint.
+fn check_earlier_part(
+    log: &LogReader,
+    last_height: Height,
+    cluster: &ClusterFile,
+    options: &VerifyOptions,
+) -> Result<(), VerifyError> {
+    if options.checks_files {
+        for first_height in log.list_segments() {
+            log.scan_segment(first_height)?.check_sealed()?;
+        }
+    }
+    let mut groups = BlockGroups::new(log, cluster, last_height, options.checks_signatures)?;
+    while let Some(blocks) = groups.read_group()? {
+        for block in &blocks {
+            check_result(log, cluster, block, None, None, options)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns true if block `height` has a certificate of its own under unrevoked keys.

@@ -112,7 +112,6 @@ fn node_whose_peers_have_pruned_its_next_block_joins_with_its_journal() {
 
 /// The node keeps its blocks from before the snapshot, and no peer can fill the gap after them.
 #[test]
-#[should_panic(expected = "the backup would lack block")]
 fn node_with_a_permanent_gap_can_back_up_its_later_blocks() {
     let fixture = start_pruning_cluster();
     execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
@@ -127,4 +126,13 @@ fn node_with_a_permanent_gap_can_back_up_its_later_blocks() {
     fixture.run("local start --dir .").expect_code(0);
     wait_until_joined(&fixture);
     (fixture.run(&format!("backup create node-3/data backup {CLUSTER}"))).expect_code(0);
+    wait_until("node 3 announces only the blocks after its gap", || {
+        get_node_status(&fixture, 3)["oldest_block_height"].as_u64() > Some(height)
+    });
+    let verify = |path| fixture.run(&format!("verify ledger {path} {CLUSTER} --json"));
+    let report = verify("node-3/data").expect_json(0);
+    assert_eq!(report["earlier_ranges"][0][0], 1);
+    assert!(report["first_height"].as_u64() > Some(height));
+    assert!(verify("backup").expect_json(0)["first_height"].as_u64() > Some(height));
+    (fixture.run(&format!("backup restore backup restored {CLUSTER}"))).expect_code(0);
 }

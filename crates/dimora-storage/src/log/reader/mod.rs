@@ -4,6 +4,7 @@
 
 mod archive;
 mod certificates;
+mod gaps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -43,6 +44,8 @@ pub(crate) struct LogReader {
 struct LogState {
     /// Of all segments, the active one included.
     first_heights: BTreeSet<Height>,
+    /// The first missing block of each gap that a snapshot has left.
+    gap_starts: BTreeSet<Height>,
     active: Option<Segment>,
     archive_list: ArchiveList,
     open_segments: VecDeque<OpenSegment>,
