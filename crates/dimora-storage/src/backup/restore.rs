@@ -228,7 +228,7 @@ fn build_directory(
 
     let state_source = StateSource::open(target.clone(), cluster, &options.store)?;
     if let Some(state) = &state {
-        install_checkpoint(state, &log, target)?;
+        install_checkpoint(state, &log, target, &options.store)?;
         let mut stored = tolerate_damage(StoredHistory::read(source))?.flatten();
         stored.take_if(|_| options.deferred != DeferredWork::None && has_first_block);
         let shared = &state_source.shared;

@@ -15,6 +15,7 @@ use crate::layout::CHECKPOINT_NAME;
 use crate::log::LogReader;
 use crate::options::StoreOptions;
 use crate::state::{Checkpoint, StateSource, StoredHistory, StoredState, import_history};
+use crate::worker::map_in_parallel;
 
 pub(crate) struct Replay {
     pub executor: Executor,
@@ -31,6 +32,7 @@ pub(crate) fn install_checkpoint(
     state: &StoredState,
     log: &LogReader,
     target: &DataDirectory,
+    options: &StoreOptions,
 ) -> Result<(), VerifyError> {
     let height = state.ledger.height();
     let invariants = state.ledger.check_invariants();
@@ -40,10 +42,14 @@ pub(crate) fn install_checkpoint(
     } else {
         Some(log.find_block(height)?.record.proposal)
     };
-    for pages in &state.page_files {
-        pages.verify_digest()?;
-        target.copy_file(&pages.file)?;
-    }
+    map_in_parallel(
+        options.uses_threads,
+        state.page_files.iter().collect(),
+        |pages| {
+            pages.verify_digest()?;
+            target.copy_file(&pages.file)
+        },
+    )?;
     let checkpoint = Checkpoint::new(last_proposal, &state.ledger);
     Ok(target.write_value(CHECKPOINT_NAME, &checkpoint)?)
 }
@@ -87,7 +93,7 @@ impl Replay {
         let scratch = DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
         let directory = scratch.with_prefix("state-");
         if let Some(base) = base {
-            install_checkpoint(base, log, &directory)?;
+            install_checkpoint(base, log, &directory, &options)?;
         }
         let source = StateSource::open(directory.clone(), cluster, &options)?;
         if let (Some(base), Some(_)) = (base, history) {
