@@ -1,17 +1,17 @@
 #!/bin/bash
 # Measures the rate of `ledger watch` and the banks' latency beside it, with one transfer per request.
-# Usage: benchmarks/watch.sh NEW_DIRECTORY NODE_COUNT TRANSFERS_PER_S [BASE_PORT]
+# Usage: benchmarks/watch.sh NEW_DIRECTORY NODE_COUNT TRANSFERS_PER_S [BASE_PORT [ROUND_COUNT]]
 # It uses all processors. `dimora` and `dimora-testbed` must be in PATH.
 set -euo pipefail
 mkdir "$1"
 cd "$1"
-node_count=$2 transfers_per_s=$3 port=${4:-7400} load_seconds=12
+node_count=$2 transfers_per_s=$3 port=${4:-7400} round_count=${5:-3} load_seconds=10
 export DIMORA_CLUSTER=cluster/cluster.toml DIMORA_KEY=cluster/operators/operator-0.key
 node_pids=()
-# An auditor has a machine of its own, so the reader gets the last processor and nothing else does.
-reader_cpu=$(($(nproc) - 1))
-taskset -pc 0-$((reader_cpu - 1)) $$ >/dev/null
-watch=(taskset -c $reader_cpu dimora ledger watch)
+# An auditor has a machine of its own, so the last two processors are kept for the reader.
+cpu_count=$(nproc)
+shared_cpus=0-$((cpu_count - 3)) reader_cpus=$((cpu_count - 2))-$((cpu_count - 1))
+taskset -pc $shared_cpus $$ >/dev/null
 
 get_height() { dimora status --json | jq '[.nodes[].block_height] | min'; }
 
@@ -24,29 +24,32 @@ measure_latency() {
   sleep 1
   "$@" >reader.log
   wait $load_pid
-  jq -r --arg name "$label" '"\($name): p50 \(.latency_ms.p50) ms, p99 \(.latency_ms.p99) ms,"
+  jq -j --arg name "$label" '"\($name): p50 \(.latency_ms.p50), p99 \(.latency_ms.p99),"
     + " lateness \(.generator_lateness_p99_ms) ms"' report.json
-  cat reader.log
+  echo "$(<reader.log)"
 }
 
+# Reads the backlog again and again on the processors `$1`.
 read_backlog() {
   local start_ms line_count=0
   start_ms=$(date +%s%3N)
   while (($(date +%s%3N) - start_ms < load_seconds * 1000)); do
-    line_count=$((line_count + $("${watch[@]}" --to-height "$backlog_height" | wc -l)))
+    line_count=$((line_count + $(taskset -c "$1" sh -c "dimora ledger watch --to-height $backlog_height | wc -l")))
   done
-  echo "  $((line_count * 1000 / ($(date +%s%3N) - start_ms))) outcomes/s"
+  echo "; $((line_count * 1000 / ($(date +%s%3N) - start_ms))) outcomes/s"
 }
 
-follow_ledger() { timeout $load_seconds "${watch[@]}" --from-height "$(get_height)" >/dev/null || true; }
+follow_ledger() {
+  timeout $load_seconds taskset -c $reader_cpus dimora ledger watch --from-height "$(get_height)" >/dev/null || true
+}
 
 read_positions() {
   local start_ms
   for _ in 1 2 3 4; do
     sleep 2
     start_ms=$(date +%s%3N)
-    dimora ledger positions >/dev/null
-    echo -n "  $(($(date +%s%3N) - start_ms)) ms"
+    taskset -c $reader_cpus dimora ledger positions >/dev/null
+    echo -n "; $(($(date +%s%3N) - start_ms)) ms"
   done
   echo
 }
@@ -63,9 +66,12 @@ for ((node = 0; node < node_count; node++)); do
   dimora node run --config cluster/node-$node/node.toml >node-$node.log 2>&1 &
   node_pids+=($!)
 done
-measure_latency "no reader" true
+measure_latency "first load" true
 backlog_height=$(get_height)
-measure_latency "backlog" read_backlog
-measure_latency "no reader" true
+for ((round = 0; round < round_count; round++)); do
+  measure_latency "no reader" true
+  measure_latency "backlog" read_backlog $reader_cpus
+done
+measure_latency "backlog, shared CPUs" read_backlog $shared_cpus
 measure_latency "positions" read_positions
 measure_latency "following" follow_ledger

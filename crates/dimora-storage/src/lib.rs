@@ -55,6 +55,7 @@ pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
 pub use file_monitor::FileMonitor;
 pub use layout::is_kept_by_restore;
+pub use log::SenderCache;
 pub use maintenance::{
     Archiver, DamagedPages, Maintenance, PageRepair, PageSource, RepairError, RepairSource,
     Retention, ScrubStep,

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use dimora_storage::{BlockRecord, Reader};
+use dimora_storage::{BlockRecord, Reader, SenderCache};
 use dimora_types::{
     BlockRange, CONTENT_PAGE_BYTES, Height, LedgerAnswer, MAX_SUMMARY_COUNT, Refusal, StreamQuery,
-    append_block_content, count_range_blocks,
+    count_range_blocks,
 };
 use parking_lot::Mutex;
 
@@ -18,6 +18,7 @@ pub struct StreamQueries {
     disk: DiskReader,
     /// The content of a block that takes several pages, until its last page is read.
     large_content: Mutex<Option<(BlockRange, Vec<u8>)>>,
+    senders: Arc<Mutex<SenderCache>>,
 }
 
 impl StreamQueries {
@@ -25,6 +26,7 @@ impl StreamQueries {
         Self {
             disk,
             large_content: Mutex::default(),
+            senders: Arc::default(),
         }
     }
 
@@ -50,7 +52,10 @@ impl StreamQueries {
                 let content = match cached {
                     Some((_, content)) => content,
                     None => {
-                        let read = move |reader: &Reader| read_content(reader, heights);
+                        let senders = self.senders.clone();
+                        let read = move |reader: &Reader| {
+                            read_content(reader, heights, &mut senders.lock())
+                        };
                         self.disk.read(member, read).await?
                     }
                 };
@@ -90,7 +95,11 @@ fn read_records(reader: &Reader, heights: Range<Height>) -> DiskResult<Vec<Arc<B
     Ok(reader.read_outcomes(heights)?.ok_or(Refusal::NotReady))
 }
 
-fn read_content(reader: &Reader, heights: Range<Height>) -> DiskResult<Vec<u8>> {
+fn read_content(
+    reader: &Reader,
+    heights: Range<Height>,
+    senders: &mut SenderCache,
+) -> DiskResult<Vec<u8>> {
     let records = match read_records(reader, heights)? {
         Ok(records) => records,
         Err(refusal) => return Ok(Err(refusal)),
@@ -105,10 +114,9 @@ fn read_content(reader: &Reader, heights: Range<Height>) -> DiskResult<Vec<u8>> 
     }
     let mut content = Vec::new();
     for record in records.iter().filter(|it| it.summary.max_content_bytes > 0) {
-        let Some(block) = reader.read_block(record.summary.height)? else {
+        if !reader.append_block_content(record, senders, &mut content)? {
             return Ok(Err(Refusal::NotReady));
-        };
-        append_block_content(&block, &record.results, &mut content);
+        }
     }
     Ok(Ok(content))
 }

@@ -172,6 +172,14 @@ pub(crate) struct BatchDecoder {
     cached_batch: Option<StoredBatch>,
 }
 
+/// Keeps the sender records of one segment from block to block, which saves two reads per bank and block.
+#[derive(Default)]
+pub struct SenderCache {
+    /// The name and the salt of the segment's file. A compaction or a repair changes the salt.
+    file_id: Option<(String, u64)>,
+    senders: HashMap<u64, Vec<u8>>,
+}
+
 /// The offset of the sender record, the operation and the signature.
 type RequestFields<'a> = (u64, &'a [u8], Signature);
 
@@ -254,6 +262,34 @@ impl BatchDecoder {
             .unwrap_or((stored.lane, Signature([0; 64])));
         let batch = Batch::from_list(stored.lane, parent, stored.timestamp, requests);
         Ok(Arc::new(SignedBatch::from_parts(signer, batch, signature)))
+    }
+
+    /// Calls `visit` with the lane, the sender and the operation of each request of the batches at `offsets`.
+    pub fn visit_request_bodies(
+        mut self,
+        offsets: impl Iterator<Item = u64>,
+        cache: &mut SenderCache,
+        mut visit: impl FnMut(NodeId, &[u8], &[u8]),
+    ) -> Result<()> {
+        let cached = std::mem::take(cache);
+        let file_id = Some((self.file.name.clone(), self.file.salt));
+        if cached.file_id == file_id && cached.senders.len() <= MAX_SHARED_SENDER_COUNT {
+            self.senders = cached.senders;
+        }
+        for offset in offsets {
+            let stored = self.read_record(offset)?;
+            let mut reader = &stored.bytes[stored.first_request_index..];
+            while !reader.is_empty() {
+                let fields = self.read_fields(offset, &mut reader)?;
+                let (sender, operation, _) = self.resolve_sender(fields);
+                visit(stored.lane, sender, operation);
+            }
+        }
+        *cache = SenderCache {
+            file_id,
+            senders: self.senders,
+        };
+        Ok(())
     }
 
     pub fn has_request_table(&self, offset: u64) -> Result<bool> {

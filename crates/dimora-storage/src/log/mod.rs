@@ -16,6 +16,7 @@ mod unchecked_segments;
 pub(crate) use appender::LogAppender;
 pub(crate) use archive_list::ArchiveList;
 pub(crate) use batch_record::OPTIONAL_BATCH_BYTES;
+pub use batch_record::SenderCache;
 pub(crate) use reader::{LogReader, read_table};
 pub(crate) use segment::{Segment, SegmentScan, StoredBlock, read_start};
 pub(crate) use unchecked_segments::UncheckedSegments;

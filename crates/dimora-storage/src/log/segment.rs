@@ -9,7 +9,7 @@ use dimora_types::{
     Block, BlockCertificate, Height, NodeId, SignedBatch, SignedProposal, SignedRequest, Tip,
 };
 
-use super::batch_record::BatchDecoder;
+use super::batch_record::{BatchDecoder, SenderCache};
 use crate::commit::{CommitScanner, FIRST_RECORD_OFFSET, Sequences};
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::record::{Record, RecordFile, RecordKind};
@@ -139,6 +139,16 @@ impl StoredBlock {
             }
         }
         Ok(true)
+    }
+
+    /// Calls `visit` with the lane, the sender and the operation of each request, in order.
+    pub fn visit_request_bodies(
+        self,
+        senders: &mut SenderCache,
+        visit: impl FnMut(NodeId, &[u8], &[u8]),
+    ) -> Result<()> {
+        let offsets = self.record.batches.iter().map(|batch| batch.offset);
+        self.decoder.visit_request_bodies(offsets, senders, visit)
     }
 
     /// Calls `read_previous` for the previous block's proposal only if a batch lacks its parent.

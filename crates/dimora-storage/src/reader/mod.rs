@@ -1,5 +1,6 @@
 //! Reads for peers and banks, from any thread. Nothing that it returns can change later.
 
+mod block_content;
 mod details;
 mod health;
 mod history;

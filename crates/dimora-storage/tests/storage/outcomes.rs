@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use dimora_ledger::testing::TestCluster;
 use dimora_sim::{Random, SimulatedDisk};
-use dimora_storage::{BlockRecord, Reader, Store, StoreOptions};
+use dimora_storage::{BlockRecord, Reader, SenderCache, Store, StoreOptions};
 use dimora_types::{
     AdminAction, Amount, BankId, Block, Currency, DecidedOutcome, GroupCommit, Height, Money,
-    Operation, Query, Submitter, Timestamp, Transfer, append_block_content, decode_block_content,
+    Operation, Query, Submitter, Timestamp, Transfer, decode_block_content,
 };
 
 use crate::script::{Script, flip_bit, list_files};
@@ -65,6 +65,24 @@ fn read_of_a_damaged_file_has_its_records_derived_again() {
         read_all_records(&script.open_store(&disk).unwrap().reader),
         expected
     );
+}
+
+#[test]
+fn one_sender_cache_serves_the_blocks_of_all_segments_in_any_order() {
+    let script = Script::new(24);
+    let disk = script.write_disk();
+    assert!(list_files(&disk, ".log").len() > 2);
+    let reader = script.open_store(&disk).unwrap().reader;
+    let (records, mut senders) = (read_all_records(&reader).unwrap(), SenderCache::default());
+    let mut outcome_count = 0;
+    for record in records.iter().chain(records.iter().rev()) {
+        let mut content = Vec::new();
+        assert!((reader.append_block_content(record, &mut senders, &mut content)).unwrap());
+        outcome_count += decode_block_content(&record.summary, &mut &content[..])
+            .unwrap()
+            .len();
+    }
+    assert!(outcome_count > 0);
 }
 
 fn append_block(store: &mut Store, block: &Arc<Block>) {
@@ -142,7 +160,13 @@ fn no_altered_content_gives_other_outcomes() {
     append_block(&mut store, &block);
     let record = read_all_records(&store.reader).unwrap().remove(0);
     let mut content = Vec::new();
-    append_block_content(&block, &record.results, &mut content);
+    let senders = &mut SenderCache::default();
+    assert!(
+        (store
+            .reader
+            .append_block_content(&record, senders, &mut content))
+        .unwrap()
+    );
     assert!(content.len() as u64 <= record.summary.max_content_bytes);
 
     let decode = |mut bytes: &[u8]| decode_block_content(&record.summary, &mut bytes).ok();

@@ -3,14 +3,11 @@
 //! Encoding: the encoded [`BlockResults`] with their length, the number of requests, and for each request
 //! its lane and its body with the length. It omits the signatures, which the nodes have checked.
 
-use std::io;
-
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 
 use super::{BlockResults, BlockSummary, LedgerEvent, StoredOutcome, compute_content_digest};
 use crate::admin::{AdminAction, SignedCommand};
 use crate::admin_error::AdminError;
-use crate::block::Block;
 use crate::cut_off::Day;
 use crate::encoding::decode;
 use crate::hash::Digest;
@@ -63,21 +60,20 @@ struct ExecutedRequest {
     results: Vec<TransferResult>,
 }
 
-/// Appends at most the length of `results` plus that of the signed requests plus 8 bytes.
-pub fn append_block_content(block: &Block, results: &[u8], output: &mut Vec<u8>) {
-    let mut write_content = || -> io::Result<()> {
-        (results, block.request_count() as u32).serialize(output)?;
-        for batch in &block.batches {
-            for request in batch.requests() {
-                let (sender, operation) = request.split_body();
-                (batch.lane(), (sender.len() + operation.len()) as u32).serialize(output)?;
-                output.extend_from_slice(sender);
-                output.extend_from_slice(operation);
-            }
-        }
-        Ok(())
-    };
-    write_content().expect("writing to a Vec cannot fail");
+/// Starts the content of a block. With its requests, that takes at most the length of `results` plus that of the
+/// signed requests plus 8 bytes.
+pub fn append_content_header(results: &[u8], request_count: u32, output: &mut Vec<u8>) {
+    output.extend_from_slice(&(results.len() as u32).to_le_bytes());
+    output.extend_from_slice(results);
+    output.extend_from_slice(&request_count.to_le_bytes());
+}
+
+/// `sender` and `operation` are the parts of [`SignedRequest::split_body`].
+pub fn append_request_content(lane: NodeId, sender: &[u8], operation: &[u8], output: &mut Vec<u8>) {
+    output.push(lane.0);
+    output.extend_from_slice(&((sender.len() + operation.len()) as u32).to_le_bytes());
+    output.extend_from_slice(sender);
+    output.extend_from_slice(operation);
 }
 
 /// Consumes one block's content from `reader`, checks it against `summary`, and returns the outcomes in the

@@ -9,7 +9,8 @@ mod content;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::content::{
-    ContentError, DecidedOutcome, DecidedTransfer, append_block_content, decode_block_content,
+    ContentError, DecidedOutcome, DecidedTransfer, append_content_header, append_request_content,
+    decode_block_content,
 };
 use crate::admin::SignedCommand;
 use crate::admin_error::AdminError;
