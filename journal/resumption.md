@@ -31,6 +31,7 @@ has started. So a record with a higher number may replace a file's last update, 
 | any installed node voted from the base | after a second loss, the same record would start its era again, without the payments in between | only an installation from before the start does, and the marker `node.started` holds the era's id |
 | empty disks alone resumed at block 0 | that silently reset every balance | a base of 0 is refused |
 | the blocks between the last certificate and an era's base counted for nothing in the next plan | their receipts had verified as kept | the current base counts like a certificate |
+| the plan left old blocks out of the base if a current disk's oldest block was as old | a snapshot can have left a gap after that block | a report names the oldest block from which its segments' tables have no gap |
 | the era was in every cursor, in each announcement and in a message to clients | three wire changes | cursors have a check of their entry, the peers' handshake has the era's id, and a node without a quorum answers no bank |
 | a client signed its call again with a new nonce | a kept transfer came back as another call's duplicate | it signs the same bytes |
 

@@ -12,6 +12,7 @@ use crate::commands::{check_commands, collect_commands, seal_commands};
 use crate::error::{Result, ResumeError};
 use crate::plan_options::PlanOptions;
 use crate::pool::{Pool, get_certified_tip};
+use crate::report::find_contiguous_first_height;
 
 pub struct Plan {
     pub era: Era,
@@ -41,9 +42,10 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
         .map_or(Tip::GENESIS, |it| get_certified_tip(it));
     let current_nodes = pool.list_current_nodes();
     let is_held_by_node = |copy: &SurvivingCopy| {
+        let first_height = find_contiguous_first_height(copy);
         pool.reports.iter().any(|(node, report)| {
             node.is_some_and(|node| current_nodes.contains(&node))
-                && report.first_height <= *copy.get_heights().start()
+                && report.first_height <= first_height
         })
     };
     let may_omit_old_blocks = |copy: &_| !options.copies_all_blocks && is_held_by_node(copy);

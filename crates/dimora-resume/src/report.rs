@@ -26,7 +26,7 @@ pub(crate) const MAX_BLOCK_COUNT: u64 = 4096;
 pub struct DiskReport {
     /// Set if the node has lost no vote and no batch, as far as it knows.
     pub is_intact: bool,
-    /// The oldest block of the log.
+    /// The oldest block from which the log has no gap.
     pub first_height: Height,
     /// The last certificate of a block.
     pub certificate: Option<Arc<BlockCertificate>>,
@@ -57,11 +57,17 @@ pub(crate) fn find_last_certificate(
         .find_map(|it| admit_certificate(committee, &it, copy.read_certificate(it.height())?))
 }
 
+/// Returns the oldest block from which `copy` holds every later one. If its tables are unreadable, none counts.
+pub(crate) fn find_contiguous_first_height(copy: &SurvivingCopy) -> Height {
+    let last_range = (copy.list_block_ranges().ok()).and_then(|mut ranges| ranges.pop());
+    last_range.map_or(copy.get_heights().end() + 1, |range| *range.start())
+}
+
 impl DiskReport {
     pub fn read(copy: &SurvivingCopy, committee: &Committee) -> Self {
         let mut report = Self {
             is_intact: copy.is_intact,
-            first_height: *copy.get_heights().start(),
+            first_height: find_contiguous_first_height(copy),
             certificate: find_last_certificate(copy, committee),
             batches: copy.pending_batches.clone(),
             ..Self::default()

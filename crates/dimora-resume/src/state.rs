@@ -12,6 +12,7 @@ use dimora_types::{BlockCertificate, GroupCommit, Tip};
 use crate::base::Base;
 use crate::error::{Result, ResumeError};
 use crate::pool::{Pool, get_certified_tip};
+use crate::report::find_contiguous_first_height;
 
 /// The blocks that share one sync.
 const COMMIT_BLOCK_COUNT: usize = 64;
@@ -42,7 +43,7 @@ impl Pool {
                 .unwrap_or(*certified);
             (
                 Reverse(reached.height),
-                *copy.get_heights().start(),
+                find_contiguous_first_height(copy),
                 Reverse(certified.height),
             )
         });

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use clap::{Args, Subcommand};
 
 use dimora_client::{Client, ClientConfig, ClusterContext};
@@ -58,6 +58,9 @@ pub struct InitOptions {
     /// The address of the metrics and the status page [default: 127.0.0.1, port 9640 + node]
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
+    /// The node's index, if a resumption is going to give it this key
+    #[arg(long, value_name = "INDEX")]
+    node: Option<u8>,
 }
 
 #[derive(Args)]
@@ -91,7 +94,20 @@ fn find_node(cluster: &ClusterFile, key: &SecretKey, key_path: &Path) -> Result<
 
 fn initialize_node(options: &InitOptions, output: Output) -> Result<()> {
     let cluster = options.cluster.load()?;
-    let node = find_node(&cluster, &read_key_file(&options.key)?, &options.key)?;
+    let listed_node = find_node(&cluster, &read_key_file(&options.key)?, &options.key);
+    let node = match (listed_node, options.node.map(NodeId)) {
+        (Ok(listed), Some(node)) if listed != node => {
+            bail!("--node is {node}, and the cluster file gives the key to node {listed}")
+        }
+        (Err(_), Some(node)) if node.index() >= cluster.nodes().len() => {
+            bail!(
+                "--node is {node}, and the cluster has {} nodes",
+                cluster.nodes().len()
+            )
+        }
+        (Err(_), Some(node)) => node,
+        (result, _) => result?,
+    };
     warn_about_regions(&cluster);
     let file = NodeFile {
         cluster_file: std::path::absolute(&options.cluster.cluster)?,

@@ -161,6 +161,10 @@ fn build_directory(
     let previous = previous.map(|disk| PreviousDirectory::open(target.with_disk(disk)));
     let previous = previous.transpose()?;
     let log = LogReader::open(source.clone(), None)?;
+    if options.deferred != DeferredWork::None {
+        // A resumption takes the blocks after the last gap that a snapshot has left.
+        log.split_at_gaps()?;
+    }
     // No hash chain ties the source's segments before a gap to a certificate.
     let mut dropped_heights = log.exclude_segments_before_archived()?;
     let mut first_height = log.get_first_height();

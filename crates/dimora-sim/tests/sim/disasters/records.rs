@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dimora_ledger::testing::derive_test_key;
 use dimora_resume::*;
 use dimora_sim::{Mix, SimulatedDisk, Simulation};
-use dimora_storage::{BackupOptions, BackupScope, Store, SurvivingCopy, create_backup};
+use dimora_storage::{BackupOptions, BackupScope, Disk, Store, SurvivingCopy, create_backup};
 use dimora_types::*;
 
 use super::fixture::{Disaster, sign_record};
@@ -237,6 +237,33 @@ fn empty_node_installs_the_base_of_a_snapshot() -> TestResult {
         assert!(result.is_ok(), "scope {scope:?}: {result:?}");
         let store = Store::open(disk, &cluster, disaster.store.clone()).unwrap();
         assert_eq!(store.executor.ledger().height(), base_height);
+    }
+    Ok(())
+}
+
+/// The disks without a gap are the control.
+#[test]
+fn base_keeps_the_old_blocks_if_the_current_disks_have_a_gap() -> TestResult {
+    let mut disaster = Disaster::run_with_options(0, 4, 1, Mix::Transfers)?;
+    let cluster = disaster.simulation.cluster().clone();
+    let disks = disaster.choose_current_disks(2);
+    for has_gap in [false, true] {
+        let mut pool = Pool::new(&cluster);
+        pool.add_disk(Arc::new(disks[0].fork_disk())).unwrap();
+        for disk in disks.iter().map(SimulatedDisk::fork_disk) {
+            let mut segment_names = disk.list_files().unwrap();
+            segment_names.retain(|name| name.ends_with(".log"));
+            segment_names.sort();
+            if has_gap {
+                disk.remove_file(&segment_names[1]).unwrap();
+            }
+            let copy = SurvivingCopy::open(Arc::new(disk), &cluster).unwrap();
+            assert_eq!(*copy.get_heights().start(), 1);
+            pool.add_report(copy.node, DiskReport::read(&copy, cluster.committee()));
+        }
+        let (plan, _) = disaster.plan_era(&pool);
+        assert_eq!(plan.current_nodes.len(), 2);
+        assert_eq!(plan.first_height == 1, has_gap);
     }
     Ok(())
 }

@@ -232,3 +232,22 @@ fn era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too() 
     (cluster.run(&format!("{START_COMMAND} {CLUSTER}"))).expect_code(0);
     assert_era_does_not_start(&cluster);
 }
+
+#[test]
+fn owner_who_has_lost_the_machine_installs_the_record_under_a_new_key() {
+    let cluster = Fixture::start_cluster(4);
+    send_transfer(&cluster, 1);
+    remove_directories(&cluster, &["node-3"]);
+    cluster.run("keygen --output new.key").expect_code(0);
+    let init = format!("node init --key new.key --dir node-3 {CLUSTER}");
+    (cluster.run(&init)).expect_error(2, "no node with the public key");
+    (cluster.run(&format!("{init} --node 4"))).expect_error(2, "has 4 nodes");
+    cluster.run(&format!("{init} --node 3")).expect_code(0);
+    let plan = "resume plan node-0/data --node-key 3=new.key.pub --base low --output low.json";
+    cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0);
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, "sign low.json").expect_code(0);
+    }
+    let run = install_record(&cluster, "low", 3).expect_code(0);
+    assert!(run.stdout.contains("Node 3 has installed"), "{run:?}");
+}
