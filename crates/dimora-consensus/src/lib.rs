@@ -32,6 +32,7 @@ mod tally;
 #[cfg(test)]
 mod testing;
 mod timers;
+mod wrapper;
 
 pub use api::*;
 pub use config::*;
@@ -39,3 +40,4 @@ pub use journal::JournalRecord;
 pub use journal_writers::list_journal_writers;
 pub use replica::{Inspection, Replica, ReplicaOptions, TableSizes};
 pub use sync::MAX_QUEUED_RANGE_COUNT;
+pub use wrapper::CoreWrapper;

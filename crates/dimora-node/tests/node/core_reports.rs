@@ -3,9 +3,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Input, Now, WindowUsage};
+use dimora_consensus::{Admission, Core, CoreWrapper, Now};
 use dimora_node::Hooks;
 use dimora_types::{ReplicaStatus, SignedRequest};
 
@@ -42,9 +41,13 @@ impl CoreReports {
 
 struct ObservedCore(Box<dyn Core>, Arc<CoreReports>);
 
-impl Core for ObservedCore {
-    fn handle_input(&mut self, input: Input, now: Now) {
-        self.0.handle_input(input, now);
+impl CoreWrapper for ObservedCore {
+    fn inner(&self) -> &dyn Core {
+        &*self.0
+    }
+
+    fn inner_mut(&mut self) -> &mut dyn Core {
+        &mut *self.0
     }
 
     fn submit_request(
@@ -58,22 +61,6 @@ impl Core for ObservedCore {
             self.1.record_shortage();
         }
         admission
-    }
-
-    fn poll_effect(&mut self, now: Now) -> Option<Effect> {
-        self.0.poll_effect(now)
-    }
-
-    fn get_deadline(&self) -> Duration {
-        self.0.get_deadline()
-    }
-
-    fn get_window_usage(&self) -> WindowUsage {
-        self.0.get_window_usage()
-    }
-
-    fn is_awaiting_founding(&self) -> bool {
-        self.0.is_awaiting_founding()
     }
 
     fn get_status(&self, now: Now) -> ReplicaStatus {

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Input, Now, Replica, WindowUsage};
-use dimora_types::{Answer, NodeQuery, ReplicaStatus, SignedRequest};
+use dimora_consensus::{Core, CoreWrapper, Effect, Now, Replica};
+use dimora_types::{Answer, NodeQuery};
 use serde_json::Value;
 
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, wait_until};
@@ -31,40 +30,19 @@ struct StallingCore {
     is_stalled: Arc<AtomicBool>,
 }
 
-impl Core for StallingCore {
-    fn handle_input(&mut self, input: Input, now: Now) {
-        self.core.handle_input(input, now);
+impl CoreWrapper for StallingCore {
+    fn inner(&self) -> &dyn Core {
+        &self.core
     }
 
-    fn submit_request(
-        &mut self,
-        request: Arc<SignedRequest>,
-        is_resend: bool,
-        now: Now,
-    ) -> Admission {
-        self.core.submit_request(request, is_resend, now)
+    fn inner_mut(&mut self) -> &mut dyn Core {
+        &mut self.core
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
         let is_stalled = self.is_stalled.load(Ordering::Relaxed);
         std::iter::from_fn(|| self.core.poll_effect(now))
             .find(|effect| !(is_stalled && matches!(effect, Effect::Execute(_))))
-    }
-
-    fn get_deadline(&self) -> Duration {
-        self.core.get_deadline()
-    }
-
-    fn get_window_usage(&self) -> WindowUsage {
-        self.core.get_window_usage()
-    }
-
-    fn is_awaiting_founding(&self) -> bool {
-        self.core.is_awaiting_founding()
-    }
-
-    fn get_status(&self, now: Now) -> ReplicaStatus {
-        self.core.get_status(now)
     }
 }
 

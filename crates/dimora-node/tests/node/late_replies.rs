@@ -1,11 +1,9 @@
 //! Receipts for blocks whose f+1 replies arrive seconds after their execution.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, Input, Now, Replica, WindowUsage};
-use dimora_types::{ReplicaStatus, SignedRequest};
+use dimora_consensus::{Core, CoreWrapper, Effect, Now, Replica};
 
 use crate::fixture::{Cluster, get_bank_key};
 
@@ -14,18 +12,13 @@ const CERTIFICATE_DELAY: Duration = Duration::from_secs(4);
 /// Holds each block certificate for `CERTIFICATE_DELAY`, with the uptime of its release.
 struct DelayedCertificates(Replica, VecDeque<(Duration, Effect)>);
 
-impl Core for DelayedCertificates {
-    fn handle_input(&mut self, input: Input, now: Now) {
-        self.0.handle_input(input, now);
+impl CoreWrapper for DelayedCertificates {
+    fn inner(&self) -> &dyn Core {
+        &self.0
     }
 
-    fn submit_request(
-        &mut self,
-        request: Arc<SignedRequest>,
-        is_resend: bool,
-        now: Now,
-    ) -> Admission {
-        self.0.submit_request(request, is_resend, now)
+    fn inner_mut(&mut self) -> &mut dyn Core {
+        &mut self.0
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
@@ -37,22 +30,6 @@ impl Core for DelayedCertificates {
         }
         let (_, effect) = self.1.pop_front_if(|it| it.0 <= now.uptime)?;
         Some(effect)
-    }
-
-    fn get_deadline(&self) -> Duration {
-        self.0.get_deadline()
-    }
-
-    fn get_window_usage(&self) -> WindowUsage {
-        self.0.get_window_usage()
-    }
-
-    fn is_awaiting_founding(&self) -> bool {
-        self.0.is_awaiting_founding()
-    }
-
-    fn get_status(&self, now: Now) -> ReplicaStatus {
-        self.0.get_status(now)
     }
 }
 

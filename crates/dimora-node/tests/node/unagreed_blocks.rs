@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use dimora_consensus::{Admission, Core, Effect, HaltReason, Input, Now, Replica, WindowUsage};
+use dimora_consensus::{Core, CoreWrapper, Effect, HaltReason, Now, Replica};
 use dimora_ledger::testing::derive_test_key;
 use dimora_node::NodeError;
 use dimora_storage::Store;
 use dimora_types::{
     AdminAction, Answer, BankId, Block, GroupCommit, Height, NodeId, NodeQuery, PeerMessage,
-    Refusal, ReplicaStatus, Signed, SignedRequest, Timestamp, View,
+    Refusal, ReplicaStatus, Signed, Timestamp, View,
 };
 use tokio::time::timeout;
 
@@ -66,35 +65,18 @@ struct StaleStatusCore {
     is_status_stale: Arc<AtomicBool>,
 }
 
-impl Core for StaleStatusCore {
-    fn handle_input(&mut self, input: Input, now: Now) {
-        self.core.handle_input(input, now);
+impl CoreWrapper for StaleStatusCore {
+    fn inner(&self) -> &dyn Core {
+        &self.core
     }
 
-    fn submit_request(
-        &mut self,
-        request: Arc<SignedRequest>,
-        is_resend: bool,
-        now: Now,
-    ) -> Admission {
-        self.core.submit_request(request, is_resend, now)
+    fn inner_mut(&mut self) -> &mut dyn Core {
+        &mut self.core
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
         let is_reply = |effect: &Effect| matches!(effect, Effect::Send(it) if matches!(it.message, PeerMessage::Reply(_)));
         std::iter::from_fn(|| self.core.poll_effect(now)).find(|effect| !is_reply(effect))
-    }
-
-    fn get_deadline(&self) -> Duration {
-        self.core.get_deadline()
-    }
-
-    fn get_window_usage(&self) -> WindowUsage {
-        self.core.get_window_usage()
-    }
-
-    fn is_awaiting_founding(&self) -> bool {
-        self.core.is_awaiting_founding()
     }
 
     fn get_status(&self, now: Now) -> ReplicaStatus {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{
-    Admission, Core, Effect, Envelope, Event, Input, Now, Recipient, WindowUsage,
+    Admission, Core, CoreWrapper, Effect, Envelope, Event, Input, Now, Recipient,
 };
-use dimora_types::{PeerMessage, ReplicaStatus, SignedRequest};
+use dimora_types::{PeerMessage, SignedRequest};
 
 use super::behavior::{Behavior, Context, Identity, Verdict};
 use super::handle::AdversaryHandle;
@@ -131,7 +131,15 @@ impl<C: Core> Adversary<C> {
     }
 }
 
-impl<C: Core> Core for Adversary<C> {
+impl<C: Core> CoreWrapper for Adversary<C> {
+    fn inner(&self) -> &dyn Core {
+        &self.core
+    }
+
+    fn inner_mut(&mut self) -> &mut dyn Core {
+        &mut self.core
+    }
+
     fn handle_input(&mut self, input: Input, now: Now) {
         self.context.now = now;
         if matches!(input, Input::Durable) {
@@ -197,17 +205,5 @@ impl<C: Core> Core for Adversary<C> {
         } else {
             deadline
         }
-    }
-
-    fn get_window_usage(&self) -> WindowUsage {
-        self.core.get_window_usage()
-    }
-
-    fn is_awaiting_founding(&self) -> bool {
-        self.core.is_awaiting_founding()
-    }
-
-    fn get_status(&self, now: Now) -> ReplicaStatus {
-        self.core.get_status(now)
     }
 }

@@ -14,12 +14,10 @@
 use std::fmt;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use dimora_consensus::{Admission, Core, Effect, Envelope, Input, Now, WindowUsage};
-use dimora_types::{
-    Committee, GroupCommit, NodeId, PeerMessage, ReplicaStatus, SignedBatch, SignedRequest,
-};
+use dimora_consensus::{Core, CoreWrapper, Effect, Envelope, Input, Now};
+use dimora_types::{Committee, GroupCommit, NodeId, PeerMessage, SignedBatch};
 
 use super::certification::CertifiedHeights;
 
@@ -122,7 +120,15 @@ impl Tracer {
     }
 }
 
-impl Core for Tracer {
+impl CoreWrapper for Tracer {
+    fn inner(&self) -> &dyn Core {
+        &*self.core
+    }
+
+    fn inner_mut(&mut self) -> &mut dyn Core {
+        &mut *self.core
+    }
+
     fn handle_input(&mut self, input: Input, now: Now) {
         match &input {
             Input::Message { from, message } => self.record_message(*from, message),
@@ -132,15 +138,6 @@ impl Core for Tracer {
             _ => {}
         }
         self.core.handle_input(input, now);
-    }
-
-    fn submit_request(
-        &mut self,
-        request: Arc<SignedRequest>,
-        is_resend: bool,
-        now: Now,
-    ) -> Admission {
-        self.core.submit_request(request, is_resend, now)
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
@@ -157,21 +154,5 @@ impl Core for Tracer {
             _ => {}
         }
         Some(effect)
-    }
-
-    fn get_deadline(&self) -> Duration {
-        self.core.get_deadline()
-    }
-
-    fn get_window_usage(&self) -> WindowUsage {
-        self.core.get_window_usage()
-    }
-
-    fn is_awaiting_founding(&self) -> bool {
-        self.core.is_awaiting_founding()
-    }
-
-    fn get_status(&self, now: Now) -> ReplicaStatus {
-        self.core.get_status(now)
     }
 }
