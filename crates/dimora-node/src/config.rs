@@ -13,7 +13,7 @@ use dimora_types::{ClusterFile, NodeId, SecretKey, Submitter};
 use serde::{Deserialize, Serialize};
 
 use crate::config_file::ConfigError;
-use crate::process::get_open_file_limit;
+use crate::socket_budget::get_open_file_limit;
 
 /// Each thread that serves sockets holds four descriptors of the reserve for storage. So under a low limit
 /// on open files, the number of those threads is that for one core per this many files.

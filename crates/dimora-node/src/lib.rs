@@ -44,5 +44,6 @@ pub use error::NodeError;
 pub use hooks::{DiskWrapper, Hooks, ResponseFilter, StateFilter, WallClock};
 pub use monitor::logging::{LogGuard, start_logging};
 pub use node::Node;
-pub use process::{get_open_file_limit, raise_open_file_limit, run, run_with_hooks};
+pub use process::{run, run_with_hooks};
+pub use socket_budget::{get_open_file_limit, raise_open_file_limit};
 pub use updates::{load_updates, store_updates};

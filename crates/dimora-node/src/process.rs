@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
@@ -12,7 +11,7 @@ use crate::error::NodeError;
 use crate::hooks::Hooks;
 use crate::monitor::logging::start_logging;
 use crate::node::Node;
-use crate::socket_budget::SocketBudget;
+use crate::socket_budget::{SocketBudget, raise_open_file_limit};
 
 /// How long a master primary that is asked to stop waits for its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -88,26 +87,11 @@ fn abort_on_panic() {
     }));
 }
 
-/// Returns the soft limit on open files.
-pub fn get_open_file_limit() -> usize {
-    let limit = getrlimit(Resource::Nofile).current;
-    limit.map_or(usize::MAX, |limit| limit as usize)
-}
-
-/// Raises the soft limit on open files, often 1,024, to the hard limit. Each bank needs a socket.
-pub fn raise_open_file_limit() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::unix::process::ExitStatusExt as _;
 
-    use rustix::process::{Rlimit, Signal};
+    use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 
     use super::*;
 

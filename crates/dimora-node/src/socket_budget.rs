@@ -3,8 +3,9 @@
 //! Invariant: accepted connections never hold the descriptors that storage and the links to peers
 //! need, so no number of connections makes a write to the disk fail.
 
+use rustix::process::{Resource, getrlimit, setrlimit};
+
 use crate::error::NodeError;
-use crate::process::get_open_file_limit;
 
 const MAX_CLIENT_COUNT: usize = 49_152;
 /// Every bank may reconnect at once after a restart.
@@ -17,6 +18,21 @@ const RESERVED_FILE_COUNTS: (usize, usize) = (512, 2048);
 
 /// Each peer has a control and a bulk connection in each direction.
 const PEER_SOCKET_COUNT: usize = 2;
+
+/// Returns the soft limit on open files.
+pub fn get_open_file_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Raises the soft limit on open files, often 1,024, to the hard limit. Each bank needs a socket.
+pub fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
 
 /// The numbers of open connections that a node allows.
 #[derive(Clone, Copy, Debug)]

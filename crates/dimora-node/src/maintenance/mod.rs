@@ -13,6 +13,7 @@ mod peer_repairs;
 mod peer_source;
 mod rebuild_backoff;
 mod state_exchange;
+mod state_inbox;
 mod tasks;
 
 use std::sync::Arc;

@@ -1,6 +1,4 @@
 //! The threads that serve state to the peers, and that fetch a snapshot from them.
-//!
-//! The core ignores these messages, so the links pass a copy of them here.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,12 +7,10 @@ use std::time::{Duration, Instant};
 use dimora_consensus::{Envelope, Input, Recipient};
 use dimora_storage::{SnapshotFetcher, StateServer};
 use dimora_transport::Channel;
-use dimora_types::{LagReport, NodeId, PeerMessage, Role, StateRequest, StateResponse, encode};
-use parking_lot::Mutex;
+use dimora_types::{PeerMessage, Role, encode};
 use tokio_util::sync::CancellationToken;
 
 use super::pacing::{STOP_POLL_INTERVAL, sleep_until_stop};
-use super::peer_queues::PeerQueues;
 use crate::context::Context;
 use crate::hooks::StateFilter;
 use crate::peers::OutboundLinks;
@@ -29,29 +25,6 @@ const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A restart repeats an unfinished recovery, which takes 20 to 30 s. So at these uptimes it waits for its end.
 const ENDING_RECOVERY_UPTIMES: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(35);
-
-#[derive(Default)]
-pub struct StateInbox {
-    requests: PeerQueues<StateRequest>,
-    responses: PeerQueues<Arc<StateResponse>>,
-    lag_report: Mutex<Option<LagReport>>,
-}
-
-impl StateInbox {
-    pub(super) fn offer_message(&self, peer: NodeId, message: &PeerMessage) {
-        match message {
-            PeerMessage::StateRequest(request) => self.requests.push_message(peer, *request),
-            PeerMessage::StateResponse(response) => {
-                self.responses.push_message(peer, response.clone());
-            }
-            _ => {}
-        }
-    }
-
-    pub fn report_lag(&self, report: LagReport) {
-        *self.lag_report.lock() = Some(report);
-    }
-}
 
 pub(super) fn serve_state(
     context: &Context,

@@ -7,8 +7,6 @@ use dimora_transport::{Channel, TcpAddresses, TcpStatistics};
 use dimora_types::{LinkStatus, NodeId};
 use parking_lot::Mutex;
 
-use super::scrape::Snapshot;
-
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A link whose control connection has had no sample for this long is not listed.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
@@ -86,23 +84,6 @@ impl LinkMonitor {
             })
         };
         self.0.lock().iter().filter_map(build_status).collect()
-    }
-}
-
-impl Snapshot {
-    pub(super) fn add_link_state(&mut self, links: &[LinkStatus]) {
-        let help = "TCP's round trip to a connected peer";
-        let values = (links.iter()).map(|link| (link.peer, link.round_trip_us as f64 / 1e6));
-        self.add_labelled_gauges("link_round_trip_seconds", help, "peer", values);
-        let help = "Retransmitted share of the recent segments to a connected peer";
-        let values = (links.iter()).map(|link| (link.peer, f64::from(link.loss_ppm) / 1e6));
-        self.add_labelled_gauges("link_loss_ratio", help, "peer", values);
-        let help = "1 for the congestion control of the link to a connected peer";
-        let series = links.iter().map(|link| {
-            let name = link.congestion_control.to_string();
-            ([("peer", link.peer.to_string()), ("name", name)], 1.0)
-        });
-        self.add_gauge_family("link_congestion_control_info", help, series);
     }
 }
 

@@ -9,6 +9,7 @@ pub mod limit;
 mod links;
 pub mod logging;
 pub mod metrics;
+mod operator_status;
 mod page_data;
 mod peer_echoes;
 mod reporters;

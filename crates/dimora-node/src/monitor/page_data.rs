@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::Monitor;
 use super::health::Health;
+use super::service::find_vouched_height;
 use super::timeline::Sample;
 
 #[derive(Serialize)]
@@ -32,15 +33,6 @@ struct Marker {
     view: View,
     kind: ViewEndKind,
     time: Option<Timestamp>,
-}
-
-/// Returns the greatest height that f+1 responsive nodes claim.
-pub(super) fn find_vouched_height(status: &ReplicaStatus) -> Height {
-    let responsive_nodes = status.nodes.iter().filter(|node| node.role.is_some());
-    let mut heights: Vec<_> = responsive_nodes.map(|node| node.block_height).collect();
-    heights.sort_unstable();
-    let vouched_height = heights.into_iter().nth_back(status.nodes.len() / 3);
-    vouched_height.unwrap_or(0)
 }
 
 /// Returns the greatest height that this node has reached, or that f+1 responsive nodes claim.

@@ -14,9 +14,7 @@ use parking_lot::Mutex;
 
 use super::activity::{Activity, TransferCounts};
 use super::execution_lag::ExecutionLag;
-use super::page_data::find_vouched_height;
 use super::peer_echoes::PeerEchoes;
-use crate::context::Context;
 
 /// A peer sends its service status each second.
 const PEER_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -96,7 +94,20 @@ impl State {
     }
 }
 
+/// Returns the greatest height that f+1 responsive nodes claim.
+pub(super) fn find_vouched_height(status: &ReplicaStatus) -> Height {
+    let responsive_nodes = status.nodes.iter().filter(|node| node.role.is_some());
+    let mut heights: Vec<_> = responsive_nodes.map(|node| node.block_height).collect();
+    heights.sort_unstable();
+    let vouched_height = heights.into_iter().nth_back(status.nodes.len() / 3);
+    vouched_height.unwrap_or(0)
+}
+
 impl ServiceMonitor {
+    pub fn has_scrubbed_all(&self) -> bool {
+        self.0.lock().storage.has_scrubbed_all
+    }
+
     pub fn new() -> Self {
         Self(Arc::new(Mutex::new(State {
             activity: Activity::new(Instant::now()),
@@ -202,7 +213,7 @@ impl ServiceMonitor {
         }
     }
 
-    fn complete_status(&self, status: &mut ReplicaStatus, is_available: bool, now: Instant) {
+    pub fn complete_status(&self, status: &mut ReplicaStatus, is_available: bool, now: Instant) {
         status.nodes[status.node.index()].service =
             Some(self.build_service_status(is_available, now));
         let state = self.0.lock();
@@ -243,38 +254,4 @@ fn discount_idle_voters(status: &mut ReplicaStatus) {
     // The caller hears a quorum, which nodes that are behind can complete. If none executes blocks,
     // that is a stall.
     status.voting_node_count = status.voting_node_count.max(status.quorum);
-}
-
-impl Context {
-    /// Returns the status that operators see.
-    pub fn build_operator_status(&self) -> ReplicaStatus {
-        let mut status = ReplicaStatus::clone(&self.get_status());
-        let is_available = self.check_availability().is_ok();
-        let service = &self.metrics.service;
-        service.complete_status(&mut status, is_available, Instant::now());
-        status.problems.extend(self.find_founding_problem());
-        // A node that catches up replays key changes that the proven updates have finished.
-        let proven = self.updates.borrow().cluster.directory().clone();
-        let directory = std::cmp::max_by_key(proven, self.directory.read().clone(), |it| {
-            it.nodes().revision()
-        });
-        let former_keys = directory.nodes().former_keys();
-        for node in self.cluster.committee().nodes() {
-            if (former_keys.iter()).any(|key| key.node == node && key.revocation.is_none()) {
-                status.problems.push(Problem::UnfinishedKeyChange { node });
-            }
-        }
-        status
-    }
-
-    /// The answer to [`dimora_types::NodeQuery::HistoryStatus`].
-    pub fn build_history_status(&self) -> ReplicaStatus {
-        // It is read first, so that the status has every finding of that pass.
-        let has_scrubbed_all = self.metrics.service.0.lock().storage.has_scrubbed_all;
-        let mut status = self.build_operator_status();
-        if !has_scrubbed_all {
-            status.problems.insert(0, Problem::UncheckedHistory);
-        }
-        status
-    }
 }

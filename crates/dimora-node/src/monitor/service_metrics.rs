@@ -1,10 +1,10 @@
-//! The metrics about service to banks, the ends of views and the stored history.
+//! The metrics about the links, service to banks, the ends of views and the stored history.
 //!
 //! The age of something that has never happened is infinite.
 
 use std::time::Duration;
 
-use dimora_types::{Problem, ReplicaStatus, Role, Timestamp, ViewEndKind};
+use dimora_types::{LinkStatus, Problem, ReplicaStatus, Role, Timestamp, ViewEndKind};
 
 use super::health::{Health, HealthState};
 use super::page_data::estimate_ledger_height;
@@ -18,6 +18,21 @@ pub(super) fn convert_age_to_seconds(age: Option<Duration>) -> f64 {
 }
 
 impl Snapshot {
+    pub(super) fn add_link_state(&mut self, links: &[LinkStatus]) {
+        let help = "TCP's round trip to a connected peer";
+        let values = (links.iter()).map(|link| (link.peer, link.round_trip_us as f64 / 1e6));
+        self.add_labelled_gauges("link_round_trip_seconds", help, "peer", values);
+        let help = "Retransmitted share of the recent segments to a connected peer";
+        let values = (links.iter()).map(|link| (link.peer, f64::from(link.loss_ppm) / 1e6));
+        self.add_labelled_gauges("link_loss_ratio", help, "peer", values);
+        let help = "1 for the congestion control of the link to a connected peer";
+        let series = links.iter().map(|link| {
+            let name = link.congestion_control.to_string();
+            ([("peer", link.peer.to_string()), ("name", name)], 1.0)
+        });
+        self.add_gauge_family("link_congestion_control_info", help, series);
+    }
+
     pub(super) fn add_service_state(&mut self, status: &ReplicaStatus) {
         let is_flowing = Health::assess(status).state == HealthState::Flowing;
         let help = "1 if blocks are executed and no node reports a refusal or a long wait";

@@ -8,6 +8,7 @@ mod block_server;
 mod cpu_time;
 mod inbound;
 mod keep_alive;
+mod link_budget;
 mod link_threads;
 mod outbound;
 mod send_queue;
@@ -15,8 +16,9 @@ mod send_queue;
 use dimora_transport::Channel;
 
 pub use block_server::BlockServer;
-pub use inbound::{Delivery, InboundLinks};
+pub use inbound::InboundLinks;
 pub use keep_alive::compute_silence_timeout;
+pub use link_budget::Delivery;
 pub use link_threads::LinkThreads;
 pub use outbound::OutboundLinks;
 

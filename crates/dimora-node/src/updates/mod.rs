@@ -6,6 +6,7 @@
 
 mod file;
 mod inbox;
+mod known;
 mod log;
 mod offers;
 #[cfg(test)]
@@ -18,10 +19,7 @@ use std::time::Duration;
 
 use dimora_storage::Reader;
 use dimora_transport::{Dialer, MAX_PEER_ROUND_TRIP, TransportError, UpdateSource};
-use dimora_types::{
-    ClusterFile, ClusterUpdate, Height, MAX_CLIENT_MESSAGE_BYTES, MAX_OFFERED_UPDATE_COUNT,
-    MAX_PAGE_UPDATE_COUNT, NodeId, ReplicaStatus, Role, measure_encoded_len,
-};
+use dimora_types::{Height, MAX_OFFERED_UPDATE_COUNT, NodeId, ReplicaStatus, Role};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -30,6 +28,8 @@ use tokio::time::{sleep, timeout};
 pub use self::file::{load_updates, store_updates};
 pub use self::inbox::CommandInbox;
 use self::inbox::list_commands;
+pub use self::known::KnownUpdates;
+use self::known::take_updates;
 use self::log::UpdateLog;
 pub use self::offers::OfferInbox;
 use crate::config::NodeConfig;
@@ -45,46 +45,8 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// With a peer that has a new key, a page in each direction takes 8 round trips.
 const DISTANT_EXCHANGE_TIMEOUT: Duration = MAX_PEER_ROUND_TRIP.saturating_mul(9);
 
-/// Only a batch makes an update of more than 6 KiB.
-const MAX_PAGE_BYTES: usize = MAX_CLIENT_MESSAGE_BYTES - 1024;
 /// Fits the frame of a key that the peer does not know yet.
 const MAX_OFFER_BYTES: usize = 60 << 10;
-
-/// What the node serves.
-#[derive(Clone)]
-pub struct KnownUpdates {
-    /// The node's cluster file with every proven update.
-    pub cluster: ClusterFile,
-    pub pending: Vec<ClusterUpdate>,
-    /// The first proven update whose number the ledger has used for another command.
-    pub conflicting_sequence: Option<u64>,
-}
-
-impl KnownUpdates {
-    pub fn read_page(&self, after_sequence: u64, includes_pending: bool) -> Vec<ClusterUpdate> {
-        let proven = self.cluster.updates();
-        let start = proven.partition_point(|update| update.command.sequence <= after_sequence);
-        let pending = (self.pending.iter())
-            .filter(|update| includes_pending && update.command.sequence > after_sequence);
-        let updates = proven[start..].iter().chain(pending);
-        take_updates(updates, MAX_PAGE_UPDATE_COUNT, MAX_PAGE_BYTES)
-    }
-}
-
-/// Returns the first updates within both limits. A larger update is returned alone.
-fn take_updates<'a>(
-    updates: impl IntoIterator<Item = &'a ClusterUpdate>,
-    max_count: usize,
-    max_bytes: usize,
-) -> Vec<ClusterUpdate> {
-    let mut size_bytes = 0;
-    let fitting = updates.into_iter().take(max_count).take_while(|update| {
-        let is_first = size_bytes == 0;
-        size_bytes += measure_encoded_len(update);
-        is_first || size_bytes <= max_bytes
-    });
-    fitting.cloned().collect()
-}
 
 /// It runs on a thread of its own, so it may block on the disk.
 pub struct UpdateService {
