@@ -121,7 +121,9 @@ impl ImitatedCluster {
             request_digest: *digest,
             lane,
             outcome: outcome.clone(),
-            path: tree.get_path(index).expect("each digest has a leaf"),
+            path: tree
+                .get_path_after(index, index.checked_sub(1))
+                .expect("each digest has a leaf"),
         };
         NodeMessage::Receipts {
             certificate: Arc::new(BlockCertificate { header, replies }),

@@ -195,9 +195,10 @@ impl ClusterContext {
     pub(crate) fn verify_receipts(
         &self,
         certificate: Arc<BlockCertificate>,
-        proofs: Vec<OutcomeProof>,
+        mut proofs: Vec<OutcomeProof>,
     ) -> Result<Vec<Receipt>, NewReceiptError> {
         let certificate = self.verify_certificate(certificate)?;
+        OutcomeProof::complete_paths(&mut proofs);
         OutcomeProof::verify_all(&proofs, &certificate.header)?;
         let create_receipt = |proof| Receipt {
             certificate: certificate.clone(),

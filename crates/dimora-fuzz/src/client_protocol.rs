@@ -55,8 +55,9 @@ fn check_node_message(input: &[u8]) -> bool {
     match message {
         NodeMessage::Receipts {
             certificate,
-            proofs,
+            mut proofs,
         } => {
+            dimora_types::OutcomeProof::complete_paths(&mut proofs);
             proofs
                 .iter()
                 .all(|proof| proof.verify(&certificate.header).is_ok())

@@ -48,7 +48,7 @@ pub use effect::{ConnectionId, Effect};
 pub use environment::{Environment, KeyChecks, check_availability};
 pub use limit::Limit;
 pub use limits::{BankLimits, QueueDelays, ServiceLimits};
-pub use receipts::{CertifiedBlock, Receipts};
+pub use receipts::{CertifiedBlock, Receipts, SHORT_PATH_VERSION};
 pub use shard::{Origin, ServiceShard};
 pub use shard_id::ShardId;
 pub use submission::Submission;

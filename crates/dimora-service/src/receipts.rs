@@ -11,6 +11,9 @@ use dimora_types::{
 /// Leaves room for the certificate in a [`NodeMessage::Receipts`].
 const MAX_PROOF_BYTES: usize = MAX_CLIENT_MESSAGE_BYTES - (8 << 10);
 
+/// A client with an earlier wire version needs every path in full.
+pub const SHORT_PATH_VERSION: u16 = 3;
+
 /// An executed block with f+1 matching replies.
 pub struct CertifiedBlock {
     pub(crate) executed: ExecutedBlock,
@@ -26,35 +29,42 @@ pub struct Receipts {
 
 impl Receipts {
     /// Building the proofs costs more than routing them, and needs no access to the shard.
-    pub fn build_messages(&self) -> impl Iterator<Item = NodeMessage> {
-        let indexes = self.outcome_indexes.iter();
-        let proofs = indexes.filter_map(|index| self.block.executed.build_proof(*index));
-        let groups = split_into_messages(proofs).into_iter();
-        groups.map(|proofs| NodeMessage::Receipts {
-            certificate: self.block.certificate.clone(),
-            proofs,
+    /// `wire_version` is that of the connection.
+    pub fn build_messages(&self, wire_version: u16) -> impl Iterator<Item = NodeMessage> {
+        let build_proof = move |index, previous_index: Option<usize>| {
+            let previous_index = previous_index.filter(|_| wire_version >= SHORT_PATH_VERSION);
+            (self.block.executed.build_proof_after(index, previous_index))
+                .expect("the indexes are those of the block's outcomes")
+        };
+        let mut indexes = &self.outcome_indexes[..];
+        std::iter::from_fn(move || {
+            (!indexes.is_empty()).then(|| NodeMessage::Receipts {
+                certificate: self.block.certificate.clone(),
+                proofs: take_proofs(&mut indexes, build_proof),
+            })
         })
     }
 }
 
-/// Groups `proofs` so that each group fits one message.
-fn split_into_messages(proofs: impl Iterator<Item = OutcomeProof>) -> Vec<Vec<OutcomeProof>> {
-    let mut groups: Vec<Vec<OutcomeProof>> = Vec::new();
-    let mut group_bytes = 0;
-    for proof in proofs {
-        let proof_bytes = measure_encoded_len(&proof);
-        group_bytes += proof_bytes;
-        match groups.last_mut() {
-            Some(group) if group.len() < MAX_PROOF_COUNT && group_bytes <= MAX_PROOF_BYTES => {
-                group.push(proof);
-            }
-            _ => {
-                groups.push(vec![proof]);
-                group_bytes = proof_bytes;
-            }
+/// Removes as many of `indexes` as fit one message, and returns their proofs. `build_proof` gets an
+/// index and the previous one of that message.
+fn take_proofs(
+    indexes: &mut &[usize],
+    build_proof: impl Fn(usize, Option<usize>) -> OutcomeProof,
+) -> Vec<OutcomeProof> {
+    let mut proofs = Vec::with_capacity(indexes.len().min(MAX_PROOF_COUNT));
+    let mut byte_count = 0;
+    let mut previous_index = None;
+    for &index in indexes.iter().take(MAX_PROOF_COUNT) {
+        let proof = build_proof(index, previous_index.replace(index));
+        byte_count += measure_encoded_len(&proof);
+        if byte_count > MAX_PROOF_BYTES && !proofs.is_empty() {
+            break;
         }
+        proofs.push(proof);
     }
-    groups
+    *indexes = &indexes[proofs.len()..];
+    proofs
 }
 
 #[cfg(test)]
@@ -80,7 +90,16 @@ mod tests {
                 siblings: vec![Digest::default(); 16],
             },
         };
-        split_into_messages(std::iter::repeat_n(proof, proof_count))
+        let all_indexes = Vec::from_iter(0..proof_count);
+        let mut indexes = &all_indexes[..];
+        let mut groups = Vec::new();
+        while let Some(&first_index) = indexes.first() {
+            groups.push(take_proofs(&mut indexes, |index, previous_index| {
+                assert_eq!(previous_index, (index > first_index).then(|| index - 1));
+                proof.clone()
+            }));
+        }
+        groups
     }
 
     #[test]

@@ -67,6 +67,15 @@ impl ExecutedBlock {
 
     /// Returns the proof for `outcomes[index]`.
     pub fn build_proof(&self, index: usize) -> Option<OutcomeProof> {
+        self.build_proof_after(index, None)
+    }
+
+    /// Like [`Self::build_proof`], with the path of [`MerkleTree::get_path_after`].
+    pub fn build_proof_after(
+        &self,
+        index: usize,
+        previous_index: Option<usize>,
+    ) -> Option<OutcomeProof> {
         let RequestOutcome {
             request_digest,
             lane,
@@ -77,7 +86,7 @@ impl ExecutedBlock {
             request_digest,
             lane,
             outcome,
-            path: self.tree.get_path(index)?,
+            path: self.tree.get_path_after(index, previous_index)?,
         })
     }
 }

@@ -128,7 +128,8 @@ pub struct HistoryRange {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum NodeMessage {
-    /// Outcomes of one block, for requests that were submitted on this connection.
+    /// Outcomes of one block, for requests that were submitted on this connection. From wire version 3
+    /// on, a path may leave out the siblings that the previous one has: see [`OutcomeProof::complete_paths`].
     Receipts {
         certificate: Arc<BlockCertificate>,
         #[borsh(deserialize_with = "decode_list::<MAX_PROOF_COUNT, _>")]

@@ -54,8 +54,22 @@ impl MerkleTree {
 
     /// Returns the path of the leaf at `index`, or `None` if the tree has no such leaf.
     pub fn get_path(&self, index: usize) -> Option<MerklePath> {
+        self.get_path_after(index, None)
+    }
+
+    /// Like [`Self::get_path`], without the upper siblings that the path of `previous_index` has too.
+    /// [`MerklePath::complete_from`] restores them.
+    pub fn get_path_after(
+        &self,
+        index: usize,
+        previous_index: Option<usize>,
+    ) -> Option<MerklePath> {
         self.levels[0].get(index)?;
-        let siblings = self.levels[..self.levels.len() - 1]
+        let level_count = match previous_index {
+            Some(previous_index) => count_bits(u32::try_from(index ^ previous_index).ok()?),
+            None => MAX_MERKLE_DEPTH,
+        };
+        let siblings = self.levels[..level_count.min(self.levels.len() - 1)]
             .iter()
             .enumerate()
             .map(|(depth, level)| level.get((index >> depth) ^ 1).copied().unwrap_or_default())
@@ -75,6 +89,14 @@ pub struct MerklePath {
     /// From the leaf's sibling up to the root's child.
     #[borsh(deserialize_with = "decode_list::<MAX_MERKLE_DEPTH, _>")]
     pub siblings: Vec<Digest>,
+}
+
+impl MerklePath {
+    /// Appends the siblings that `previous` has above the last one of this path.
+    pub fn complete_from(&mut self, previous: &Self) {
+        let upper_siblings = previous.siblings.get(self.siblings.len()..);
+        (self.siblings).extend_from_slice(upper_siblings.unwrap_or_default());
+    }
 }
 
 /// Returns the position in `leaves` of the first leaf whose path does not lead to `root`.
@@ -190,6 +212,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn shortened_path_is_completed_by_the_previous_one() {
+        let tree = MerkleTree::build(create_leaves(21));
+        for (previous_index, index) in (0..21).flat_map(|it| (0..21).map(move |other| (it, other)))
+        {
+            let mut path = tree.get_path_after(index, Some(previous_index)).unwrap();
+            path.complete_from(&tree.get_path(previous_index).unwrap());
+            assert_eq!(Some(path), tree.get_path(index));
+        }
+        let count_siblings = |index| tree.get_path_after(index, Some(4)).unwrap().siblings.len();
+        assert_eq!([4, 5, 6, 8, 20].map(count_siblings), [0, 1, 2, 4, 5]);
     }
 
     #[test]

@@ -73,6 +73,14 @@ impl OutcomeProof {
         Self::verify_all(std::slice::from_ref(self), header)
     }
 
+    /// Restores the shortened paths of one [`NodeMessage::Receipts`](crate::NodeMessage::Receipts).
+    pub fn complete_paths(proofs: &mut [Self]) {
+        for index in 1..proofs.len() {
+            let (earlier, later) = proofs.split_at_mut(index);
+            later[0].path.complete_from(&earlier[index - 1].path);
+        }
+    }
+
     /// Like [`Self::verify`] on each of `proofs`. Those with close indexes share most of their hashes.
     pub fn verify_all(proofs: &[Self], header: &BlockHeader) -> Result<(), ReceiptError> {
         let leaves = proofs.iter().map(|proof| {

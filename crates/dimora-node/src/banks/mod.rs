@@ -59,7 +59,7 @@ pub struct BankService {
     anonymous_member: Arc<Member>,
     connections: Quota,
     buffers: Quota,
-    outbox_limit: Limit,
+    outbox_limit: Arc<Limit>,
     next_connection_id: AtomicU64,
 }
 
@@ -96,7 +96,9 @@ impl BankService {
             member_connection_limit: limits.create("bank_connections", member_connection_count),
             connections: Quota::new(limits.create("client_connections", connection_count)),
             buffers: Quota::new(limits.create("client_buffer_bytes", MAX_BUFFER_BYTES)),
-            outbox_limit: limits.create("client_outbox_messages", outbox::MAX_MESSAGE_COUNT),
+            outbox_limit: limits
+                .create("client_outbox_messages", outbox::MAX_MESSAGE_COUNT)
+                .into(),
             next_connection_id: AtomicU64::default(),
         })
     }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use dimora_service::Receipts;
 use dimora_types::NodeMessage;
 use tokio::sync::mpsc;
 
@@ -13,19 +14,33 @@ use crate::monitor::limit::Limit;
 pub const MAX_MESSAGE_COUNT: usize = 65_536;
 
 #[derive(Clone)]
-pub struct Outbox(Arc<(mpsc::Sender<NodeMessage>, Limit)>);
+pub struct Outbox {
+    sender: mpsc::Sender<NodeMessage>,
+    limit: Arc<Limit>,
+    wire_version: u16,
+}
 
 impl Outbox {
-    pub fn create(limit: Limit) -> (Self, mpsc::Receiver<NodeMessage>) {
+    pub fn create(limit: Arc<Limit>, wire_version: u16) -> (Self, mpsc::Receiver<NodeMessage>) {
         let (sender, receiver) = mpsc::channel(MAX_MESSAGE_COUNT);
-        (Self((sender, limit).into()), receiver)
+        let outbox = Self {
+            sender,
+            limit,
+            wire_version,
+        };
+        (outbox, receiver)
     }
 
     pub fn push(&self, message: NodeMessage) {
-        let (sender, limit) = &*self.0;
-        if let Err(mpsc::error::TrySendError::Full(_)) = sender.try_send(message) {
-            limit.record_hit();
+        if let Err(mpsc::error::TrySendError::Full(_)) = self.sender.try_send(message) {
+            self.limit.record_hit();
         }
-        limit.set_usage(MAX_MESSAGE_COUNT - sender.capacity());
+        (self.limit).set_usage(MAX_MESSAGE_COUNT - self.sender.capacity());
+    }
+
+    pub fn push_receipts(&self, receipts: &Receipts) {
+        for message in receipts.build_messages(self.wire_version) {
+            self.push(message);
+        }
     }
 }

@@ -118,7 +118,7 @@ pub async fn run(
         ..
     } = incoming.admit(max_frame_bytes).await?;
     let mut reader = ChargedReader::new(reader, buffers.clone());
-    let (outbox, mut responses) = Outbox::create(service.outbox_limit.clone());
+    let (outbox, mut responses) = Outbox::create(service.outbox_limit.clone(), version);
     let connection = service.create_connection_id();
     let _registration = service
         .shards

@@ -3,7 +3,6 @@
 //! A shard is locked only while it handles an input. Its effects, such as building proofs, run after
 //! the lock is released, on the thread that has passed the input.
 
-use std::collections::HashMap;
 use std::future::pending;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -15,6 +14,7 @@ use dimora_service::{
     ServiceLimits, ServiceShard, ShardId, Submission, Verdict,
 };
 use dimora_types::{Directory, NodeMessage, Refusal, SignedRequest, Submitter};
+use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -240,7 +240,7 @@ impl Shards {
         match effect {
             Effect::Admit(submission) => self.queue_submission(submission),
             Effect::SendReceipts(connection, receipts) => {
-                self.send_messages(connection, receipts.build_messages());
+                self.use_outbox(connection, |outbox| outbox.push_receipts(&receipts));
             }
             Effect::SendRefusal {
                 connection,
@@ -252,7 +252,7 @@ impl Shards {
                     request_digest,
                     refusal,
                 };
-                self.send_messages(connection, [message]);
+                self.use_outbox(connection, |outbox| outbox.push(message));
             }
             Effect::RecordReceiptTimes(times) => {
                 for time in &times {
@@ -264,15 +264,10 @@ impl Shards {
         }
     }
 
-    fn send_messages(
-        &self,
-        connection: ConnectionId,
-        messages: impl IntoIterator<Item = NodeMessage>,
-    ) {
+    /// Does nothing if the connection is closed.
+    fn use_outbox(&self, connection: ConnectionId, push: impl FnOnce(&Outbox)) {
         if let Some(outbox) = self.outboxes.read().get(&connection) {
-            messages
-                .into_iter()
-                .for_each(|message| outbox.push(message));
+            push(outbox);
         }
     }
 }

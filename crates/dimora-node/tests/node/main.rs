@@ -18,5 +18,6 @@ mod maintenance;
 mod monitoring;
 mod peer_links;
 mod pruned_history;
+mod receipt_paths;
 mod settlement;
 mod unagreed_blocks;

@@ -279,7 +279,7 @@ fn convert_effect(effect: Effect) -> Vec<Event> {
                     .map(move |it| Event::Receipt(connection, it.request_digest, height))
             };
             receipts
-                .build_messages()
+                .build_messages(crate::SHORT_PATH_VERSION)
                 .flat_map(convert_message)
                 .collect()
         }

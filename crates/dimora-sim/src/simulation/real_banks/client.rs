@@ -134,8 +134,9 @@ impl Simulation {
         index: usize,
         node: NodeId,
         certificate: &Arc<BlockCertificate>,
-        proofs: Vec<OutcomeProof>,
+        mut proofs: Vec<OutcomeProof>,
     ) {
+        OutcomeProof::complete_paths(&mut proofs);
         let build_receipt = |proof| Receipt {
             certificate: certificate.clone(),
             proof,

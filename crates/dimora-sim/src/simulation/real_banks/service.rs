@@ -8,7 +8,8 @@ use dimora_consensus::Core;
 use dimora_ledger::Ledger;
 use dimora_service::{
     AdmissionQueue, BlockMatcher, ConnectionId, Effect, Environment, KeyChecks, Limit, Origin,
-    QueueDelays, ServiceLimits, ServiceShard, ShardId, Submission, Verdict, check_availability,
+    QueueDelays, SHORT_PATH_VERSION, ServiceLimits, ServiceShard, ShardId, Submission, Verdict,
+    check_availability,
 };
 use dimora_storage::ExecutedBlock;
 use dimora_types::{
@@ -278,7 +279,7 @@ impl Simulation {
                     }
                 }
                 Effect::SendReceipts(id, receipts) => {
-                    for message in receipts.build_messages() {
+                    for message in receipts.build_messages(SHORT_PATH_VERSION) {
                         self.send_to_client(id, NodeFrame::Message(message));
                     }
                 }
