@@ -17,6 +17,10 @@ const MIN_LOAD_LIMIT: u64 = 150;
 /// Above [`MIN_LOAD_LIMIT`], the limit is this percentage of the mean load.
 const LOAD_LIMIT_PERCENT: u64 = 110;
 
+/// The master's primary counts as verifying this much more. Every request waits for its proposals, so it
+/// must be the last node to run short of processor time.
+const PRIMARY_EXTRA_LOAD: u64 = 120;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Location {
     OwnerRegion,
@@ -28,7 +32,7 @@ enum Location {
 /// thousands of requests per second.
 pub fn rank_verifiers(committee: &Committee, primary: NodeId, rates: &[u64]) -> Vec<Vec<NodeId>> {
     let verifier_count = committee.weak_quorum();
-    let total_load = rates.iter().sum::<u64>() * verifier_count as u64;
+    let total_load = rates.iter().sum::<u64>() * verifier_count as u64 + PRIMARY_EXTRA_LOAD;
     let mean_load = total_load / committee.node_count() as u64;
     let load_limit = (mean_load * LOAD_LIMIT_PERCENT / 100).max(MIN_LOAD_LIMIT);
 
@@ -36,6 +40,7 @@ pub fn rank_verifiers(committee: &Committee, primary: NodeId, rates: &[u64]) -> 
     owners.sort_by_key(|owner| Reverse(rates[owner.index()]));
     let mut rankings = vec![Vec::new(); owners.len()];
     let mut loads = rates.to_vec();
+    loads[primary.index()] += PRIMARY_EXTRA_LOAD;
     for owner in owners {
         let rate = rates[owner.index()];
         let mut candidates = list_candidates(committee, owner, primary, rate);
@@ -172,6 +177,20 @@ mod tests {
                         "{percent}% in {regions}, {primary}"
                     );
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn primary_verifies_less_than_the_mean_at_any_high_load() {
+        for regions in [REFERENCE_REGIONS, "abcdefghijklm", "aaaaaaaaaaaaa"] {
+            let committee = create_committee(regions);
+            for (primary, factor) in committee.nodes().zip([2, 3, 5].iter().cycle()) {
+                let rankings = rank_verifiers(&committee, primary, &SHARES.map(|it| it * factor));
+                let verified_shares = (rankings.iter().zip(SHARES))
+                    .filter(|(ranking, _)| ranking[..5].contains(&primary));
+                let percent: u64 = verified_shares.map(|(_, share)| share).sum();
+                assert!(percent <= 25, "{percent}% in {regions}, {primary}");
             }
         }
     }
