@@ -143,6 +143,22 @@ async fn send_transfers(client: Client, receipt_count: Arc<AtomicU64>) {
     }
 }
 
+/// Returns the time per signature while `thread_count` threads do nothing else, which bounds the client's.
+fn measure_signing_time(thread_count: usize) -> Duration {
+    const SIGNATURE_COUNT: u32 = 20_000;
+    let sign_all = || {
+        let key = SecretKey::generate();
+        let started_at = Instant::now();
+        for index in 0..SIGNATURE_COUNT {
+            std::hint::black_box(key.sign(&Digest([index as u8; 32])));
+        }
+        started_at.elapsed() / SIGNATURE_COUNT
+    };
+    let threads = Vec::from_iter((0..thread_count).map(|_| std::thread::spawn(sign_all)));
+    let times = threads.into_iter().filter_map(|it| it.join().ok());
+    times.sum::<Duration>() / thread_count as u32
+}
+
 /// Returns the processor time of the threads that are named `client`.
 fn read_client_cpu_time() -> std::io::Result<Duration> {
     let mut total = Duration::ZERO;
@@ -166,6 +182,7 @@ fn start_runtime(name: &str, thread_count: usize) -> std::io::Result<Runtime> {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument = std::env::args().nth(1);
     let thread_count: usize = argument.ok_or("expected THREAD_COUNT")?.parse()?;
+    let signing_time = measure_signing_time(thread_count);
     let node_runtime = start_runtime("node", 5)?;
     let context = ClusterContext::new(node_runtime.block_on(ImitatedCluster::start())?);
     let client_runtime = start_runtime("client", thread_count)?;
@@ -186,7 +203,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let request_count = receipt_count.load(Ordering::Relaxed) as f64;
     let cpu_time = read_client_cpu_time()? - initial_cpu_time;
     println!(
-        "{thread_count} threads: {:.0} requests/s, {:.1} µs each",
+        "{thread_count} threads: {:.0} requests/s, {:.1} µs each, and {signing_time:.1?} for a signature alone",
         request_count / started_at.elapsed().as_secs_f64(),
         cpu_time.as_secs_f64() * 1e6 / request_count
     );

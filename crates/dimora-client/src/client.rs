@@ -256,15 +256,16 @@ impl Client {
         &self,
         request: Arc<SignedRequest>,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
-        let deadline = self
-            .retries_overloads
-            .then(|| Instant::now() + self.timeout());
-        let owner = Arc::downgrade(&self.owner);
-        let first_attempt = self.submit_once(request.clone());
+        let retry = self.retries_overloads.then(|| {
+            let deadline = Instant::now() + self.timeout();
+            (deadline, Arc::downgrade(&self.owner), request.clone())
+        });
+        let first_attempt = self.submit_once(request);
         async move {
             let mut result = first_attempt.await;
             while let Err(ClientError::Overloaded { retry_after }) = result
-                && deadline.is_some_and(|deadline| Instant::now() + retry_after < deadline)
+                && let Some((deadline, owner, request)) = &retry
+                && Instant::now() + retry_after < *deadline
             {
                 tokio::time::sleep(retry_after).await;
                 let client = Self::from_owner(owner.upgrade().ok_or(ClientError::Closed)?);

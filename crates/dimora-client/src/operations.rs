@@ -26,7 +26,7 @@ impl Client {
         &self,
         transfers: Vec<Transfer>,
     ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
-        self.execute_for_results(&Operation::Transfers(transfers))
+        self.execute_for_results(Operation::Transfers(transfers))
             .await
     }
 
@@ -50,15 +50,17 @@ impl Client {
         &self,
         resolutions: Vec<Resolution>,
     ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
-        self.execute_for_results(&Operation::Resolve(resolutions))
+        self.execute_for_results(Operation::Resolve(resolutions))
             .await
     }
 
     async fn execute_for_results(
         &self,
-        operation: &Operation,
+        operation: Operation,
     ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
-        let request = self.sign(operation)?;
+        let request = self.sign(&operation)?;
+        // By the time of the receipt, its memory would have left the cache.
+        drop(operation);
         let result_count = request.item_count();
         let answer = self.submit_and_extract(request, |outcome| match clear_replays(outcome) {
             Outcome::Transfers(results) if results.len() == result_count => Some(results),

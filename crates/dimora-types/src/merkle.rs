@@ -94,8 +94,10 @@ pub struct MerklePath {
 impl MerklePath {
     /// Appends the siblings that `previous` has above the last one of this path.
     pub fn complete_from(&mut self, previous: &Self) {
-        let upper_siblings = previous.siblings.get(self.siblings.len()..);
-        (self.siblings).extend_from_slice(upper_siblings.unwrap_or_default());
+        // Growing the list in place would be a `realloc`, which bypasses glibc's per-thread cache.
+        if let Some(upper_siblings @ [_, ..]) = previous.siblings.get(self.siblings.len()..) {
+            self.siblings = [&self.siblings, upper_siblings].concat();
+        }
     }
 }
 
