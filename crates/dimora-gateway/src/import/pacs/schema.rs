@@ -1,7 +1,7 @@
 //! Decides for each element of a message whether it is obeyed, harmless or refused.
 //!
 //! An element that is not listed is refused, unless it is inside a harmless one. `docs/files.md`
-//! has the same table.
+//! has a summary.
 
 use crate::import::error::Problem;
 use crate::import::transaction::ExceptionKind;
