@@ -44,6 +44,8 @@ const PERIOD_WEIGHT: f64 = 0.125;
 pub struct RateAccount {
     /// Negative after a batch that was larger than the credit.
     pub(super) credit: f64,
+    /// The part of the missing credit that was spent on the look-ups of repeat checks.
+    pub(super) lookup_debt: f64,
     period_operation_count: usize,
     mean_rate: f64,
 }
@@ -56,6 +58,11 @@ impl RateAccount {
     pub fn charge_operations(&mut self, operation_count: usize) {
         self.credit -= operation_count as f64;
         self.period_operation_count += operation_count;
+    }
+
+    /// Notes that `lookup_count` of the operations that were just charged are look-ups.
+    pub fn record_lookups(&mut self, lookup_count: usize) {
+        self.lookup_debt += lookup_count as f64;
     }
 
     /// Returns the greater of the rate in the period and the mean rate.

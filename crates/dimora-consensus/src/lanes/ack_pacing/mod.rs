@@ -3,7 +3,8 @@
 //! Each lane has a token bucket of operations. The buckets together are refilled at the rate that this
 //! node's executor can take (`executor_rate.rs`), in equal parts to those that are not full (max-min
 //! fairness). No bucket is refilled faster than the limit of `lane_rate.rs`, which protects every other
-//! resource from the f busiest lanes.
+//! resource from the f busiest lanes. While nothing queues, that limit only bounds what a lane stores, so
+//! the look-ups of repeat checks need only the share of the executor (`journal/import-speed.md`).
 //!
 //! Nothing that a peer claims enters the rates. A stalled master leaves the executor idle, so it cannot
 //! throttle the load that exposes it.
@@ -98,15 +99,25 @@ impl AckPacer {
         self.updated_at = uptime;
         let burst_count = total_rate * BURST_DURATION.as_secs_f64();
         let max_credit = burst_count.min(self.lane_rate.get_max_credit());
-        let max_refill = self.lane_rate.get_current_limit() * elapsed.as_secs_f64();
+        let limit = self.lane_rate.get_current_limit();
+        let max_refill = limit * elapsed.as_secs_f64();
+        let is_uncongested = limit >= self.lane_rate.get_max_limit();
         let mut remaining_count = total_rate * elapsed.as_secs_f64();
         // The fullest go first, so that the others share what those do not take.
         accounts.sort_by(|left, right| right.credit.total_cmp(&left.credit));
         let account_count = accounts.len();
         for (index, account) in accounts.iter_mut().enumerate() {
             let equal_part = remaining_count / (account_count - index) as f64;
-            let credit = (account.credit + equal_part.min(max_refill)).min(max_credit);
-            remaining_count -= (credit - account.credit).max(0.0);
+            let exempt_count = if is_uncongested {
+                account.lookup_debt
+            } else {
+                0.0
+            };
+            let credit =
+                (account.credit + equal_part.min(max_refill + exempt_count)).min(max_credit);
+            let refill = (credit - account.credit).max(0.0);
+            remaining_count -= refill;
+            account.lookup_debt = (account.lookup_debt - refill).max(0.0);
             account.credit = credit;
         }
     }

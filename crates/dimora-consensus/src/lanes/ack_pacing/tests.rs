@@ -49,3 +49,34 @@ fn rate_follows_the_measured_speed_and_the_queue() {
     let percentages = rates.map(|rate| (rate / 10_000.0).round() as u32 * 10);
     assert_eq!(percentages, [200, 70, 50, 120]);
 }
+
+/// Returns the transfers per second, rounded to thousands, of one busy lane whose n-th batch of 500
+/// transfers has `lookup_counts[n % 2]` look-ups per transfer.
+fn measure_transfer_rate(lookup_counts: [usize; 2], total_rate: f64, delay: Duration) -> usize {
+    const DURATION_S: usize = 40;
+    let mut pacer = AckPacer::new(&Config::default());
+    let mut accounts = [RateAccount::default(); 4];
+    let mut batch_count = 0;
+    for tick in 1..=DURATION_S as u32 * 40 {
+        (pacer.lane_rate).update_limit(&mut accounts.each_mut(), 0, delay, TICK * tick);
+        pacer.refill_accounts(&mut accounts.each_mut(), total_rate, TICK * tick);
+        while accounts[3].has_credit() {
+            let lookup_count = 500 * lookup_counts[batch_count % 2];
+            accounts[3].charge_operations(500 + lookup_count);
+            accounts[3].record_lookups(lookup_count);
+            batch_count += 1;
+        }
+    }
+    (500 * batch_count / DURATION_S + 500) / 1000 * 1000
+}
+
+#[test]
+fn lookups_need_only_the_executors_share_while_nothing_queues() {
+    let idle = Duration::ZERO;
+    assert_eq!(measure_transfer_rate([0, 0], 2e6, idle), 131_000);
+    assert_eq!(measure_transfer_rate([3, 3], 2e6, idle), 131_000);
+    assert_eq!(measure_transfer_rate([3, 0], 2e6, idle), 131_000);
+    assert_eq!(measure_transfer_rate([3, 3], 2e5, idle), 50_000);
+    let queue = Duration::from_millis(400);
+    assert_eq!(measure_transfer_rate([3, 3], 2e6, queue), 4000);
+}

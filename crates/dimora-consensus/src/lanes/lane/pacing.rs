@@ -13,6 +13,23 @@ use crate::lanes::ack_pacing::RateAccount;
 /// A batch counts as having at least one operation per this many bytes.
 const MAX_OPERATION_BYTES: usize = 256;
 
+/// An undated text id has this many look-ups, each of which stores a record of about this size.
+const MAX_EXEMPT_LOOKUP_COUNT: usize = 3;
+const LOOKUP_RECORD_BYTES: usize = 40;
+
+/// Returns how many of a batch's operations are look-ups whose records fit, together with the
+/// payload, in [`MAX_OPERATION_BYTES`] per other operation.
+fn count_exempt_lookups(
+    transfer_count: usize,
+    operation_count: usize,
+    payload_bytes: usize,
+) -> usize {
+    let lookup_count = (operation_count.saturating_sub(transfer_count))
+        .min(MAX_EXEMPT_LOOKUP_COUNT * transfer_count);
+    let stored_bytes = payload_bytes + LOOKUP_RECORD_BYTES * lookup_count;
+    lookup_count.min(operation_count.saturating_sub(stored_bytes / MAX_OPERATION_BYTES))
+}
+
 /// What batches cost in memory and in execution.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
@@ -60,6 +77,11 @@ impl Pacing {
             let load: Load = [batch].into_iter().collect();
             self.outstanding = self.outstanding.add_load(load);
             self.rate_account.charge_operations(load.operation_count);
+            self.rate_account.record_lookups(count_exempt_lookups(
+                batch.transfer_count(),
+                batch.operation_count(),
+                batch.payload_bytes(),
+            ));
         }
         has_room
     }
@@ -88,6 +110,24 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn only_lookups_that_store_little_are_exempt_from_the_ceiling() {
+        for (transfer_count, operation_count, payload_bytes, expected) in [
+            (1000, 1000, 60_000, 0),
+            (1000, 4000, 100_000, 3000),
+            (1000, 9000, 100_000, 3000),
+            (1000, 4000, 392_000, 2000),
+            (1000, 4000, 1_300_000, 0),
+            (0, 8000, 30_000, 0),
+        ] {
+            let actual = count_exempt_lookups(transfer_count, operation_count, payload_bytes);
+            assert_eq!(
+                actual, expected,
+                "{operation_count} in {payload_bytes} bytes"
+            );
+        }
+    }
 
     #[test]
     fn each_resolution_counts_against_the_share_of_execution() {

@@ -1,0 +1,1 @@
+# The speed of an import of undated text ids
