@@ -2,9 +2,9 @@
 
 use dimora_client::NoteCipher;
 use dimora_types::{AccountEntry, Direction, PayerNote, TransferId};
-use unicode_normalization::UnicodeNormalization as _;
 
 use crate::import::derive_text_id;
+use crate::unicode::convert_to_nfc;
 
 /// Returns `None` if `id_text` is a UUID, or too long for a note.
 pub(crate) fn build_id_note(id_text: &str) -> Option<PayerNote> {
@@ -13,7 +13,7 @@ pub(crate) fn build_id_note(id_text: &str) -> Option<PayerNote> {
         return None;
     }
     // All spellings of an id share a keystream, so they must give the same note.
-    PayerNote::new(id_text.nfc().collect::<String>().as_bytes())
+    PayerNote::new(convert_to_nfc(id_text).as_bytes())
 }
 
 pub(crate) fn has_own_note(entry: &AccountEntry) -> bool {

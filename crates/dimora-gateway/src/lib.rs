@@ -17,3 +17,4 @@ pub mod resolved_entry;
 mod spool;
 pub mod time;
 pub mod two_phase;
+mod unicode;

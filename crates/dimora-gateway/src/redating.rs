@@ -22,12 +22,10 @@ use dimora_types::{
 
 use crate::account::read_suspension;
 use crate::banks::BIC_PARTY_LENGTH;
+use crate::time::MAX_CLOCK_LEAD;
 
 const RECORD_LIMIT: TransferStatus = TransferStatus::Unknown(UnknownReason::RecordLimit);
 const CHAIN_FAILURE: TransferStatus = TransferStatus::Rejected(RejectReason::LinkedTransferFailed);
-
-/// The ledger executes no transfer whose creation time is further ahead.
-pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 
 /// The ledger retains the id of any number of transfers that are dated this far ahead.
 pub const MAX_RETAINED_LEAD: Duration = Duration::from_hours(24);

@@ -1,8 +1,13 @@
 //! Times as text: RFC 3339, and UTC on output.
 
+use std::time::Duration;
+
 use dimora_types::Timestamp;
 use jiff::fmt::temporal::Pieces;
 use jiff::{RoundMode, TimestampRound, Unit};
+
+/// The ledger executes no transfer whose creation time is further ahead.
+pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_mins(5);
 
 #[derive(Debug, thiserror::Error)]
 #[error(

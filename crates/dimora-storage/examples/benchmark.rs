@@ -357,7 +357,8 @@ fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: 
         execution_times.push(start.elapsed());
         for (request, RequestOutcome { outcome, .. }) in block.requests().zip(&executed.outcomes) {
             let is_old = request
-                .get_transfer(0)
+                .transfers()
+                .next()
                 .is_some_and(|it| it.created_at < START_TIME);
             let is_expected = |result: &TransferResult| {
                 result.is_duplicate == is_old && result.status.is_success()

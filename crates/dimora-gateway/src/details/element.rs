@@ -5,7 +5,8 @@ use std::fmt;
 
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use unicode_normalization::UnicodeNormalization as _;
+
+use crate::unicode::convert_to_nfc;
 
 pub(crate) type Group = BTreeMap<String, Element>;
 
@@ -27,7 +28,7 @@ impl Element {
             return Self::Text(text.to_owned());
         }
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        Self::Text(text.nfc().collect())
+        Self::Text(convert_to_nfc(&text).into_owned())
     }
 
     fn is_empty(&self) -> bool {

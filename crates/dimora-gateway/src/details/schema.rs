@@ -5,10 +5,10 @@
 //! `NAME:TYPE[|TYPE][:OCCURRENCE]`, with `?` if it is optional, and `*` or `+` and any limit if it
 //! may repeat.
 
-use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use dimora_types::Currency;
+use foldhash::HashMap;
 use regex::Regex;
 
 use super::element::{Element, Group};
@@ -24,6 +24,8 @@ static TYPES: LazyLock<HashMap<&str, Type>> =
 enum Type {
     Group {
         children: Vec<Child>,
+        /// The index in `children` of each name.
+        indexes: HashMap<&'static str, usize>,
         is_choice: bool,
     },
     Text {
@@ -41,7 +43,8 @@ enum Type {
 
 struct Child {
     name: &'static str,
-    type_names: &'static str,
+    type_name: &'static str,
+    agent_type_name: Option<&'static str>,
     is_required: bool,
     max_count: usize,
 }
@@ -49,10 +52,27 @@ struct Child {
 impl Child {
     /// Debtors and creditors are parties in pacs.008, and agents in pacs.009.
     fn select_type(&self, element: &Element) -> &'static str {
-        match self.type_names.split_once('|') {
-            Some((_, agent)) if element.get_child("FinInstnId").is_some() => agent,
-            Some((party, _)) => party,
-            None => self.type_names,
+        (self.agent_type_name)
+            .filter(|_| element.get_child("FinInstnId").is_some())
+            .unwrap_or(self.type_name)
+    }
+}
+
+impl Type {
+    fn list_children(&self) -> &[Child] {
+        match self {
+            Self::Group { children, .. } => children,
+            _ => &[],
+        }
+    }
+
+    /// Returns the child `name` with its index.
+    fn find_child(&self, name: &str) -> Option<(usize, &Child)> {
+        match self {
+            Self::Group {
+                children, indexes, ..
+            } => indexes.get(name).map(|it| (*it, &children[*it])),
+            _ => None,
         }
     }
 }
@@ -76,10 +96,14 @@ fn parse_type(line: &'static str) -> (&'static str, Type) {
             decimal_count: parse_number(3),
         },
         "amount" => Type::Amount,
-        kind => Type::Group {
-            children: words[2..].iter().copied().map(parse_child).collect(),
-            is_choice: kind == "choice",
-        },
+        kind => {
+            let children: Vec<_> = words[2..].iter().copied().map(parse_child).collect();
+            Type::Group {
+                indexes: children.iter().map(|it| it.name).zip(0..).collect(),
+                children,
+                is_choice: kind == "choice",
+            }
+        }
     };
     (words[0], definition)
 }
@@ -88,18 +112,13 @@ fn parse_child(text: &'static str) -> Child {
     let parts: Vec<_> = text.split(':').collect();
     let occurrence = parts.get(2).copied().unwrap_or_default();
     let limit = occurrence.strip_prefix(['*', '+']);
+    let mut type_names = parts[1].split('|');
     Child {
         name: parts[0],
-        type_names: parts[1],
+        type_name: type_names.next().unwrap_or_default(),
+        agent_type_name: type_names.next(),
         is_required: !occurrence.starts_with(['?', '*']),
         max_count: limit.map_or(1, |limit| limit.parse().unwrap_or(usize::MAX)),
-    }
-}
-
-fn list_children(type_name: &str) -> &'static [Child] {
-    match TYPES.get(type_name) {
-        Some(Type::Group { children, .. }) => children,
-        _ => &[],
     }
 }
 
@@ -123,24 +142,27 @@ pub(crate) fn list_child_elements<'a>(
 }
 
 fn list_group_elements<'a>(group: &'a Group, type_name: &str) -> Vec<TypedElement<'a>> {
-    let mut items = Vec::new();
-    for child in list_children(type_name) {
-        for item in group
-            .get(child.name)
-            .map_or(&[][..], Element::list_occurrences)
-        {
+    let definition = &TYPES[type_name];
+    let mut items = Vec::with_capacity(group.len());
+    for (name, element) in group {
+        let Some((index, child)) = definition.find_child(name) else {
+            continue;
+        };
+        for item in element.list_occurrences() {
             let type_name = child.select_type(item);
             let is_amount = matches!(TYPES[type_name], Type::Amount);
-            items.push((child.name, item, (!is_amount).then_some(type_name)));
+            items.push((index, (child.name, item, (!is_amount).then_some(type_name))));
         }
     }
-    items
+    items.sort_by_key(|(index, _)| *index);
+    items.into_iter().map(|(_, item)| item).collect()
 }
 
 /// Makes each element that may repeat a list.
 pub(super) fn normalize_element(group: &mut Group, type_name: &str) {
-    for child in list_children(type_name) {
-        let Some(element) = group.get_mut(child.name) else {
+    let definition = &TYPES[type_name];
+    for (name, element) in group {
+        let Some((_, child)) = definition.find_child(name) else {
             continue;
         };
         if child.max_count > 1 && !matches!(element, Element::List(_)) {
@@ -174,6 +196,7 @@ pub(super) fn select_valid_children(group: &Group, type_name: &str) -> Option<Gr
     let &Type::Group {
         ref children,
         is_choice,
+        ..
     } = &TYPES[type_name]
     else {
         return None;
@@ -197,7 +220,7 @@ pub(super) fn select_valid_children(group: &Group, type_name: &str) -> Option<Gr
 
 /// Returns the path of the first element in `group` that is invalid or missing.
 pub(super) fn find_invalid_path(group: &Group, type_name: &str) -> Option<String> {
-    let children = list_children(type_name);
+    let definition = &TYPES[type_name];
     let find_in_item = |child: &Child, item: &Element| match (item, &TYPES[child.select_type(item)])
     {
         (Element::Group(group), Type::Group { is_choice, .. })
@@ -211,8 +234,8 @@ pub(super) fn find_invalid_path(group: &Group, type_name: &str) -> Option<String
     };
     for (name, element) in group {
         let items = element.list_occurrences();
-        let path = match children.iter().find(|child| child.name == name) {
-            Some(child) if (1..=child.max_count).contains(&items.len()) => {
+        let path = match definition.find_child(name) {
+            Some((_, child)) if (1..=child.max_count).contains(&items.len()) => {
                 items.iter().find_map(|item| find_in_item(child, item))
             }
             _ => Some(name.clone()),
@@ -222,7 +245,7 @@ pub(super) fn find_invalid_path(group: &Group, type_name: &str) -> Option<String
         }
     }
     let is_sequence = matches!(
-        TYPES[type_name],
+        definition,
         Type::Group {
             is_choice: false,
             ..
@@ -230,8 +253,7 @@ pub(super) fn find_invalid_path(group: &Group, type_name: &str) -> Option<String
     );
     let is_missing =
         |child: &&Child| is_sequence && child.is_required && !group.contains_key(child.name);
-    children
-        .iter()
+    (definition.list_children().iter())
         .find(is_missing)
         .map(|it| it.name.to_owned())
 }

@@ -73,6 +73,7 @@ impl StatementBuilder {
             _ if !entry.kind.is_booked() => {}
             Output::Csv(text) => add_csv_row(text, resolved),
             Output::Camt053(xml) => {
+                xml.reserve_entry();
                 xml.add_element("Ntry", |xml| add_entry(xml, resolved));
             }
         }

@@ -8,6 +8,8 @@ use crate::time::format_time;
 
 /// The length of the schema type `Max35Text`.
 pub const MAX_ID_CHARACTERS: usize = 35;
+/// The indentation of the deepest level. No schema nests further.
+const MAX_INDENTATION: &str = "                                                ";
 const ISO_NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +34,7 @@ impl XmlBuilder {
             open_names: Vec::new(),
             layout,
         };
+        builder.reserve_entry();
         builder.add_line(&["<?xml version=\"1.0\" encoding=\"UTF-8\"?>"]);
         builder.add_line(&[
             "<Document xmlns=\"",
@@ -49,6 +52,14 @@ impl XmlBuilder {
         let mut builder = Self::start_document(message_name, root, Layout::Indented);
         builder.add_group_header(&format_compact_id(TransferId::generate()), created_at);
         builder
+    }
+
+    /// Makes room for a usual entry with customer details, so that the output is not copied as it grows.
+    pub fn reserve_entry(&mut self) {
+        self.output.reserve(match self.layout {
+            Layout::Indented => 5 << 10,
+            Layout::SingleLine => 2 << 10,
+        });
     }
 
     pub fn add_group_header(&mut self, message_id: &str, created_at: Timestamp) {
@@ -70,35 +81,40 @@ impl XmlBuilder {
     /// Adds the nested elements of `path`, such as `Acct/Id`, around what `fill` adds.
     pub fn add_element(&mut self, path: &'static str, fill: impl FnOnce(&mut Self)) {
         let depth = self.open_names.len();
-        path.split('/').for_each(|name| self.open_element(name));
+        let mut rest = path;
+        while let Some(length) = find_separator(rest) {
+            self.open_element(&rest[..length]);
+            rest = &rest[length + 1..];
+        }
+        self.open_element(rest);
         fill(self);
         self.close_to_depth(depth);
     }
 
     /// Adds nothing if `text` is empty, because the schemas allow no empty text.
     pub fn add_text(&mut self, path: &'static str, text: &str) {
-        match path.rsplit_once('/') {
+        let needs_escape = |byte| matches!(byte, b'<' | b'>' | b'&' | b'\'' | b'"' | b'\n' | b'\r');
+        match find_separator(path) {
             _ if text.is_empty() => {}
-            Some((parents, name)) => self.add_element(parents, |xml| xml.add_text(name, text)),
-            None if text.contains('\n') => {
+            Some(length) => self.add_element(&path[..length], |xml| {
+                xml.add_text(&path[length + 1..], text)
+            }),
+            None if text.bytes().any(needs_escape) => {
                 let text = escape(text).replace('\n', "&#10;");
                 self.add_line(&["<", path, ">", &text, "</", path, ">"]);
             }
-            None => self.add_line(&["<", path, ">", &escape(text), "</", path, ">"]),
+            None => self.add_line(&["<", path, ">", text, "</", path, ">"]),
         }
     }
 
     /// Adds the first `max_length` characters that XML can carry.
     pub fn add_limited_text(&mut self, path: &'static str, text: &str, max_length: usize) {
         let is_allowed = |c: &char| !c.is_control() && !matches!(c, '\u{fffe}' | '\u{ffff}');
-        self.add_text(
-            path,
-            &text
-                .chars()
-                .filter(is_allowed)
-                .take(max_length)
-                .collect::<String>(),
-        );
+        if text.len() <= max_length && text.chars().all(|it| is_allowed(&it)) {
+            return self.add_text(path, text);
+        }
+        let characters = text.chars().filter(is_allowed).take(max_length);
+        self.add_text(path, &characters.collect::<String>());
     }
 
     pub fn add_id(&mut self, path: &'static str, text: &str) {
@@ -128,12 +144,13 @@ impl XmlBuilder {
     /// Adds `json` as supplementary data, which may be in any namespace.
     pub fn add_supplementary_json(&mut self, json: &str) {
         // JSON escapes every other character that XML cannot carry.
-        let json = json
-            .replace('\u{fffe}', "\\ufffe")
-            .replace('\u{ffff}', "\\uffff");
+        let json = match json.is_ascii() {
+            true => json,
+            false => &(json.replace('\u{fffe}', "\\ufffe")).replace('\u{ffff}', "\\uffff"),
+        };
         self.add_element("SplmtryData/Envlp", |xml| {
             let start_tag = "<Details xmlns=\"urn:dimora:details:1\">";
-            xml.add_line(&[start_tag, &partial_escape(&json), "</Details>"]);
+            xml.add_line(&[start_tag, &partial_escape(json), "</Details>"]);
         });
     }
 
@@ -171,17 +188,25 @@ impl XmlBuilder {
         }
     }
 
+    #[inline(always)]
     fn add_line(&mut self, parts: &[&str]) {
         let is_indented = self.layout == Layout::Indented;
-        let depth = if is_indented {
-            self.open_names.len()
-        } else {
-            0
-        };
-        self.output.extend(std::iter::repeat_n("  ", depth));
-        self.output.extend(parts.iter().copied());
-        self.output.extend(is_indented.then_some('\n'));
+        if is_indented {
+            let width = (2 * self.open_names.len()).min(MAX_INDENTATION.len());
+            self.output.push_str(&MAX_INDENTATION[..width]);
+        }
+        for part in parts {
+            self.output.push_str(part);
+        }
+        if is_indented {
+            self.output.push('\n');
+        }
     }
+}
+
+/// A path is so short that a search with `str::find` costs more.
+fn find_separator(path: &str) -> Option<usize> {
+    path.bytes().position(|byte| byte == b'/')
 }
 
 pub fn format_compact_digest(digest: Digest) -> String {

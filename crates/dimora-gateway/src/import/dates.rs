@@ -13,7 +13,7 @@ use uuid::{Uuid, Variant, Version};
 
 use super::date_text::parse_date;
 use super::error::Problem;
-use crate::redating::MAX_CLOCK_LEAD;
+use crate::time::MAX_CLOCK_LEAD;
 
 const DAY: Duration = Duration::from_hours(24);
 /// How far local time can be ahead of UTC.

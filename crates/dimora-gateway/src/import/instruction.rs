@@ -5,13 +5,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Amount, Currency, Label, Reference, ReferenceError, TransferId};
 use jiff::civil::Date;
-use unicode_normalization::UnicodeNormalization;
 use uuid::{Uuid, uuid};
 
 use super::dates::{IdForm, TimeRange};
 use super::error::Problem;
 use super::unset_id::is_unset;
 use super::words::is_digits;
+use crate::unicode::convert_to_nfc;
 
 const TEXT_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a0");
 const MESSAGE_ID_NAMESPACE: Uuid = uuid!("6f1d0b5e-8c47-4a39-9d52-3e7a41c0d1a1");
@@ -56,11 +56,7 @@ pub struct OriginalIds {
 /// Returns `text` itself if it is a UUID, and otherwise the version 5 UUID of its NFC form.
 pub fn derive_text_id(text: &str) -> TransferId {
     text.parse().unwrap_or_else(|_| {
-        Uuid::new_v5(
-            &TEXT_ID_NAMESPACE,
-            text.nfc().collect::<String>().as_bytes(),
-        )
-        .into()
+        Uuid::new_v5(&TEXT_ID_NAMESPACE, convert_to_nfc(text).as_bytes()).into()
     })
 }
 
@@ -188,5 +184,5 @@ pub fn normalize_reference(text: &str) -> Result<Reference, ReferenceError> {
         .map(str::trim)
         .filter(|line| !line.is_empty());
     let text = lines.collect::<Vec<_>>().join(" ").replace('\u{a0}', " ");
-    Reference::new(&text.nfc().collect::<String>())
+    Reference::new(&convert_to_nfc(&text))
 }

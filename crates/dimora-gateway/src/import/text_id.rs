@@ -150,6 +150,9 @@ fn has_escape(text: &str) -> bool {
 
 /// Recognises UTF-8 that was decoded in a single-byte encoding, as in `Ã¼` or `ĂĽ` for `ü`.
 fn is_misdecoded(text: &str) -> bool {
+    if text.is_ascii() {
+        return false;
+    }
     // Two letters such as `ÓŁ` are UTF-8 by chance, but of a character that is rarely used.
     let is_common = |it: char| matches!(it, '\u{a0}'..='\u{24f}' | '\u{391}'..='\u{3c9}' | '\u{400}'..='\u{45f}' | '\u{800}'..);
     let (bytes, _, _) = WINDOWS_1252.encode(text);
@@ -159,11 +162,10 @@ fn is_misdecoded(text: &str) -> bool {
         let (bytes, _, has_errors) = encoding.encode(text);
         !has_errors && str::from_utf8(&bytes).is_ok_and(|it| it.contains(is_common))
     };
-    !text.is_ascii()
-        && (has_utf8_sequence
-            || [WINDOWS_1250, WINDOWS_1251, MACINTOSH]
-                .into_iter()
-                .any(is_utf8))
+    has_utf8_sequence
+        || [WINDOWS_1250, WINDOWS_1251, MACINTOSH]
+            .into_iter()
+            .any(is_utf8)
 }
 
 /// Recognises a UUID that has been copied in part, cut to a field's length or put in brackets.

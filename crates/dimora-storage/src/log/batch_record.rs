@@ -17,7 +17,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::{read_varint, write_varint};
 use dimora_types::{
-    Batch, NodeId, RequestList, RequestParts, Signature, SignedBatch, SignedRequest, Timestamp, Tip,
+    Batch, NodeId, RequestList, RequestParts, Signature, SignedBatch, SignedRequest,
+    StoredTransfers, Timestamp, Tip,
 };
 use foldhash::HashMap;
 
@@ -299,31 +300,41 @@ impl BatchDecoder {
 
     /// Decodes request `index` of the batch at `offset`, without decoding or hashing the others.
     pub fn read_request(&mut self, offset: u64, index: usize) -> Result<SignedRequest> {
+        let bytes = self.read_encoded_request(offset, index)?;
+        let fields = self.read_fields(offset, &mut &bytes[..])?;
+        let (sender, operation, signature) = self.resolve_sender(fields);
+        SignedRequest::from_parts([sender, operation].concat().into(), signature)
+            .map_err(|_| self.file.report_damage(offset))
+    }
+
+    /// Like [`Self::read_request`], for a caller that needs only some of its transfers.
+    pub fn read_transfers(&mut self, offset: u64, index: usize) -> Result<StoredTransfers> {
+        let bytes = self.read_encoded_request(offset, index)?;
+        let mut reader = &bytes[..];
+        let (sender_offset, content, _) = self.read_fields(offset, &mut reader)?;
+        let content_end = bytes.len() - reader.len() - size_of::<Signature>();
+        let content_range = content_end - content.len()..content_end;
+        let sender = &self.senders[&sender_offset][RECORD_HEADER_BYTES..];
+        StoredTransfers::new(sender, bytes, content_range)
+            .ok_or_else(|| self.file.report_damage(offset))
+    }
+
+    fn read_encoded_request(&mut self, offset: u64, index: usize) -> Result<Vec<u8>> {
         let cached = self.cached_batch.take().filter(|it| it.offset == offset);
         if cached.is_none() && self.has_request_table(offset)? {
             let payload_offset = offset.saturating_add(RECORD_HEADER_BYTES as u64);
-            let bytes = read_request_bytes(&self.file, payload_offset, index)?;
-            return self.decode_next_request(offset, &mut &bytes[..]);
+            return read_request_bytes(&self.file, payload_offset, index);
         }
         let stored = cached.map_or_else(|| self.read_record(offset), Ok)?;
         let mut reader = &stored.bytes[stored.first_request_index..];
-        (0..index)
-            .try_for_each(|_| parse_request(&mut reader).map(drop))
-            .map_err(|_| self.file.report_damage(offset))?;
-        let request = self.decode_next_request(offset, &mut reader);
+        let mut start = reader;
+        for _ in 0..=index {
+            start = reader;
+            parse_request(&mut reader).map_err(|_| self.file.report_damage(offset))?;
+        }
+        let bytes = start[..start.len() - reader.len()].to_vec();
         self.cached_batch = Some(stored);
-        request
-    }
-
-    fn decode_next_request(
-        &mut self,
-        batch_offset: u64,
-        reader: &mut &[u8],
-    ) -> Result<SignedRequest> {
-        let fields = self.read_fields(batch_offset, reader)?;
-        let (sender, operation, signature) = self.resolve_sender(fields);
-        SignedRequest::from_parts([sender, operation].concat().into(), signature)
-            .map_err(|_| self.file.report_damage(batch_offset))
+        Ok(bytes)
     }
 
     /// Parses the next request of the batch at `batch_offset`, and loads its sender record.

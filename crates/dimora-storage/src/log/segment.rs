@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::{read_varint, write_varint};
 use dimora_types::{
-    Block, BlockCertificate, Height, NodeId, SignedBatch, SignedProposal, SignedRequest, Tip,
+    Block, BlockCertificate, Height, NodeId, SignedBatch, SignedProposal, StoredTransfers, Tip,
 };
 
 use super::batch_record::{BatchDecoder, SenderCache};
@@ -109,20 +109,22 @@ impl StoredBlock {
         })
     }
 
-    /// Reads the request at `request_index` among the block's requests.
-    pub fn read_request(&mut self, request_index: u32) -> Result<SignedRequest> {
+    /// Reads the transfers of the request at `request_index` among the block's requests.
+    pub fn read_transfers(&mut self, request_index: u32) -> Result<StoredTransfers> {
         let mut index = u64::from(request_index);
         for reference in &self.record.batches {
             if let Some(remainder) = index.checked_sub(reference.request_count) {
                 index = remainder;
                 continue;
             }
-            return self.decoder.read_request(reference.offset, index as usize);
+            return self
+                .decoder
+                .read_transfers(reference.offset, index as usize);
         }
         Err(StorageError::MissingBlock(self.record.proposal.height()))
     }
 
-    /// Returns true if [`Self::read_request`] finds each request of `block` at its index. No digest
+    /// Returns true if [`Self::read_transfers`] finds each request of `block` at its index. No digest
     /// covers the request counts and the request tables on which it relies.
     pub fn matches_request_index(mut self, block: &Block) -> Result<bool> {
         for (reference, batch) in self.record.batches.iter().zip(&block.batches) {

@@ -2,7 +2,7 @@
 
 use dimora_ledger::TransferSource;
 use dimora_types::{
-    AccountEntry, BankId, Direction, EntryExtras, Height, RuleVersion, SignedRequest, Transfer,
+    AccountEntry, BankId, Direction, EntryExtras, Height, RuleVersion, StoredTransfers, Transfer,
 };
 
 use super::history_chunk::{ChunkEntry, EntryContent};
@@ -16,9 +16,7 @@ pub(crate) struct EntryResolver<'a> {
     sparse_file: Option<RecordFile>,
     block: Option<StoredBlock>,
     /// The last request that was read, with its height and index.
-    request: Option<((Height, u32), SignedRequest)>,
-    /// Its transfers, once a second entry has needed one.
-    transfers: Vec<Transfer>,
+    request: Option<((Height, u32), StoredTransfers)>,
 }
 
 impl<'a> EntryResolver<'a> {
@@ -28,7 +26,6 @@ impl<'a> EntryResolver<'a> {
             sparse_file: None,
             block: None,
             request: None,
-            transfers: Vec::new(),
         }
     }
 
@@ -128,12 +125,8 @@ impl<'a> EntryResolver<'a> {
     ) -> Result<Option<(BankId, Transfer)>> {
         let position = (height, source.request_index);
         let index = usize::from(source.transfer_index);
-        if let Some((_, request)) = self.request.as_ref().filter(|it| it.0 == position) {
-            if self.transfers.is_empty() {
-                self.transfers.extend(request.transfers());
-            }
-            let payer = request.submitter().as_bank();
-            return Ok(payer.zip(self.transfers.get(index).cloned()));
+        if let Some((_, transfers)) = self.request.as_mut().filter(|it| it.0 == position) {
+            return Ok(transfers.get_transfer(index));
         }
         let block = match &mut self.block {
             Some(block) if block.record.proposal.height() == height => block,
@@ -142,10 +135,8 @@ impl<'a> EntryResolver<'a> {
                     .find_block_sparsely(height, &mut self.sparse_file)?,
             ),
         };
-        let request = block.read_request(source.request_index)?;
-        let found = (request.submitter().as_bank()).zip(request.get_transfer(index));
-        self.request = Some((position, request));
-        self.transfers.clear();
-        Ok(found)
+        let transfers = block.read_transfers(source.request_index)?;
+        let (_, transfers) = self.request.insert((position, transfers));
+        Ok(transfers.get_transfer(index))
     }
 }

@@ -2,15 +2,12 @@
 //!
 //! The derivations are a compatibility promise.
 
-use unicode_normalization::UnicodeNormalization as _;
+use crate::unicode::convert_to_nfc;
 
 /// Joins `values`, each of which has its party's element, in a canonical order.
 pub fn join_customer_values<'a>(values: impl Iterator<Item = (&'a str, &'a str)>) -> String {
     let mut values: Vec<_> = values
-        .map(|(party, text)| match text.is_ascii() {
-            true => [party, "\0", text, "\0"].concat(),
-            false => format!("{party}\0{}\0", text.nfc()),
-        })
+        .map(|(party, text)| [party, "\0", &convert_to_nfc(text), "\0"].concat())
         .collect();
     values.sort();
     values.concat()

@@ -80,6 +80,10 @@ pub fn has_total_label(row: &Row<'_>, header: &Header) -> bool {
 }
 
 fn is_total_label(text: &str) -> bool {
+    // Most ids have a digit, and no label does.
+    if text.bytes().any(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
     let words = text.split_whitespace().filter(|word| !is_currency(word));
     let label: String = words.flat_map(split_words).collect();
     is_listed(TOTAL_WORDS, label.trim_matches('*'))
