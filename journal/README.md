@@ -115,6 +115,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Obey or refuse: what a payment file may leave unread](obey-or-refuse.md)
 - [A CSV row is paid only if it has one reading](one-reading.md)
 - [The guards of a text id](id-guards.md)
+- [The speed of an import of undated text ids](import-speed.md)
 - [A title is checked by the type of its values](typed-titles.md)
 - [Showing the payer its text id](text-id-in-statements.md)
 - [Sending and reading customer details](customer-details.md)
