@@ -234,7 +234,7 @@ impl Watchdog {
         if self.liveness_rules.is_takeover_pending() {
             self.throughput_rule.record_sample(Duration::ZERO, time);
         } else {
-            self.judge_lag(conditions, elapsed, time, now);
+            self.judge_lag(elapsed, time, now);
             self.judge_deadline(conditions.awaited_latency, now);
         }
         let mut lanes = self.lanes.iter().zip(&self.committed_heights[0]);
@@ -353,7 +353,6 @@ impl Watchdog {
     /// Evaluates `lag` on proposals (W1), and `throughput` and `request_age` on commits (W2).
     fn judge_lag(
         &mut self,
-        conditions: Conditions,
         elapsed: Duration,
         time: Duration,
         now: Duration,
@@ -364,7 +363,7 @@ impl Watchdog {
             let unproposed = lane.proposed_height.saturating_add(1);
             let uncommitted = committed.saturating_add(1);
             let proposal_delay = lane.get_age(unproposed, time);
-            commit_lag = commit_lag.max(lane.get_age_since_backup(uncommitted, time));
+            commit_lag = commit_lag.max(lane.get_age_since_backup(unproposed, time));
             let commit_delay = lane.get_age(uncommitted, time);
             proposal_lag = proposal_lag.max(proposal_delay);
             let (height, delay) = match (
@@ -392,7 +391,6 @@ impl Watchdog {
         let proposal_lag = proposal_lag.saturating_sub(allowance);
         // A successor is compared with the backups of its own view, which order the backlog again.
         let commit_lag = commit_lag.min(time - self.backups_resumed_at.unwrap_or(time));
-        let commit_lag = commit_lag * u32::from(!conditions.is_awaiting_slow_disks);
 
         // The limits change only between two stalls, or one stall would get both budgets.
         let is_in_cooldown = self.is_in_cooldown(now)

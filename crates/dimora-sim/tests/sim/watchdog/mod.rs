@@ -2,6 +2,7 @@
 
 mod backups;
 mod bars;
+mod commit_lag;
 mod complaints;
 mod evidence;
 pub mod framing;
