@@ -96,13 +96,6 @@ impl GroupCommitter {
         self.last_duration.min(self.previous_duration)
     }
 
-    /// Like [`Self::get_lasting_duration`], but the second slow group commit counts while it is still in
-    /// flight. Fast ones may follow it before the next tick, which would then miss it.
-    pub fn get_ongoing_duration(&self, uptime: Duration) -> Duration {
-        let ongoing_duration = self.get_wait(uptime).min(self.last_duration);
-        self.get_lasting_duration().max(ongoing_duration)
-    }
-
     pub fn is_disk_stalled(&self, uptime: Duration) -> bool {
         let allowance = self.last_duration.min(DISK_TIMEOUT) * MAX_SYNC_COUNT;
         self.get_wait(uptime) > DISK_TIMEOUT + allowance

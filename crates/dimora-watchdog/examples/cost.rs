@@ -18,17 +18,6 @@ static ALLOCATOR: PeakAlloc = PeakAlloc;
 const LANE_COUNT: usize = 13;
 const STEP: Duration = Duration::from_millis(4);
 const TRANSFERS_PER_BATCH: usize = 13;
-const CONDITIONS: Conditions = Conditions {
-    is_primary_connected: true,
-    is_primary_responsive: true,
-    is_quorum_responsive: true,
-    is_master_stalled: false,
-    is_awaiting_slow_disks: false,
-    is_awaiting_view_changes: false,
-    sync_duration: Duration::ZERO,
-    awaited_latency: Duration::ZERO,
-    quorum_latency: Duration::ZERO,
-};
 /// Each case's name and the instance that stops for good.
 const CASES: [(&str, Option<InstanceId>); 3] = [
     ("all instances run", None),
@@ -81,7 +70,7 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
             watchdog.record_commit(instance, &get_heights(40), now);
         }
         if step % 6 == 0 {
-            std::hint::black_box(watchdog.poll_finding(CONDITIONS, now));
+            std::hint::black_box(watchdog.poll_finding(Conditions::HEALTHY, now));
         }
     }
     let peak_mib = (ALLOCATOR.peak_usage() - initial_bytes) as f64 / f64::from(1 << 20);

@@ -3,7 +3,7 @@
 //! Nodes fire at slightly different moments and a replacement needs 2f+1 at once (R1), so each
 //! rule has a lifetime. Invariant: if a complaint of this node may have contributed to the end of a
 //! view, this node tolerates more for the next `COOLDOWN` (P4). All times here are
-//! monotonic time, not observation time, so that a complaint does not outlive a pause.
+//! monotonic time, not those of [`crate::clock`], so that a complaint does not outlive a pause.
 
 use std::time::Duration;
 
@@ -11,10 +11,12 @@ use dimora_types::Rule;
 
 use crate::limits::COOLDOWN;
 
-/// The rules whose findings outlast their cause, with their lifetimes. The first live one is
-/// reported. Each covers the time by which correct nodes see the same delay apart. It is under the 5 s
-/// that a node must be behind to measure a delay of its own, so those of successive nodes do not add up.
-const LIFETIMES: [(Rule, Duration); 6] = [
+/// The lifetime of each rule's findings. The first live one is reported. A lifetime covers the time by
+/// which correct nodes see the same delay apart. It is under the 5 s that a node must be behind to measure
+/// a delay of its own, so those of successive nodes do not add up. With 0, a finding ends with its cause.
+const LIFETIMES: [(Rule, Duration); 8] = [
+    (Rule::Unreachable, Duration::ZERO),
+    (Rule::NoProgress, Duration::ZERO),
     (Rule::Overtake, Duration::from_secs(4)),
     (Rule::RequestAge, Duration::from_secs(4)),
     (Rule::Throughput, Duration::from_secs(4)),
@@ -51,19 +53,10 @@ impl Findings {
         }
     }
 
-    /// Selects the violation to report. `current` is one that lasts only as long as its cause, and
-    /// it takes precedence.
-    pub fn select_violation(
-        &mut self,
-        current: Option<Violation>,
-        now: Duration,
-    ) -> Option<Violation> {
-        let mut live = self
-            .violations
-            .iter()
-            .flatten()
-            .filter(|(_, expiry)| now < *expiry);
-        let violation = current.or_else(|| live.next().map(|entry| entry.0))?;
+    /// Selects the violation to report.
+    pub fn select_violation(&mut self, now: Duration) -> Option<Violation> {
+        let mut entries = self.violations.iter().flatten();
+        let (violation, _) = *entries.find(|(_, expiry)| now <= *expiry)?;
         self.has_reported = true;
         Some(violation)
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use dimora_types::{BankId, BatchBanks, Height, get_epoch_origin};
 
+use crate::clock::ClockTime;
 use crate::config::WatchdogConfig;
 use crate::limits::{CERTIFICATE_ALLOWANCE, FORWARDING_DELAY};
 use crate::timeline::Timeline;
@@ -18,16 +19,18 @@ use crate::timeline::Timeline;
 pub struct Lane {
     /// The height that the master has proposed in this view.
     pub proposed_height: Height,
+    /// The same with the proposals that this node has accepted but does not count yet (W7).
+    pub accepted_height: Height,
     /// The height through which batches have been charged to their banks as overtaken.
     pub overtaken_height: Height,
-    /// The first batch that the master omits, and when a proposal first overtook it.
+    /// The first batch that the master omits, and the round time at which a proposal first overtook it.
     pub first_overtake: Option<(Height, Duration)>,
-    /// The last time from a certificate to its commit by a backup, while the master is behind that.
+    /// The last round time from a certificate to its commit by a backup, while the master is behind that.
     pub ordering_latency: Option<Duration>,
     certified: Timeline,
     ordered_by_backup: Timeline,
     named_by_peers: Timeline,
-    earliest_clock_start: Duration,
+    earliest_clock_start: ClockTime,
     transfer_counts: BTreeMap<Height, u64>,
     max_batch_count: usize,
     banks: BTreeMap<Height, BatchBanks>,
@@ -39,13 +42,14 @@ impl Lane {
     pub fn new(config: &WatchdogConfig, lane_count: usize, height: Height) -> Self {
         Self {
             proposed_height: height,
+            accepted_height: height,
             overtaken_height: height,
             first_overtake: None,
             ordering_latency: None,
             certified: Timeline::new(height, config.max_timestamp_count),
             ordered_by_backup: Timeline::new(height, config.max_timestamp_count),
             named_by_peers: Timeline::new(height, config.max_timestamp_count),
-            earliest_clock_start: Duration::ZERO,
+            earliest_clock_start: ClockTime::default(),
             transfer_counts: BTreeMap::new(),
             max_batch_count: config.max_batch_count / lane_count,
             banks: BTreeMap::new(),
@@ -69,16 +73,16 @@ impl Lane {
         }
     }
 
-    pub fn record_certificate(&mut self, height: Height, time: Duration) {
+    pub fn record_certificate(&mut self, height: Height, time: ClockTime) {
         self.certified.record_height(height, time);
     }
 
-    pub fn record_backup_commit(&mut self, height: Height, time: Duration) {
+    pub fn record_backup_commit(&mut self, height: Height, time: ClockTime) {
         self.ordered_by_backup.record_height(height, time);
     }
 
     /// Complaints repeat, so a batch whose certificate is still missing is recorded later.
-    pub fn record_named_batch(&mut self, height: Height, time: Duration) {
+    pub fn record_named_batch(&mut self, height: Height, time: ClockTime) {
         self.named_by_peers
             .record_height(height.min(self.certified_height()), time);
     }
@@ -94,11 +98,12 @@ impl Lane {
     /// Forgets the old primary's uncommitted proposals and omissions.
     pub fn reset_view(&mut self, committed_height: Height) {
         self.proposed_height = committed_height;
+        self.accepted_height = committed_height;
         self.overtaken_height = committed_height;
         self.first_overtake = None;
     }
 
-    pub fn restart_clocks(&mut self, time: Duration) {
+    pub fn restart_clocks(&mut self, time: ClockTime) {
         self.earliest_clock_start = time;
     }
 
@@ -125,31 +130,31 @@ impl Lane {
         }
     }
 
-    pub fn get_certification_time(&self, height: Height) -> Option<Duration> {
+    pub fn get_certification_time(&self, height: Height) -> Option<ClockTime> {
         self.certified.get_time(height)
     }
 
     /// Returns the time from the start of the clock of the batch at `height` until `time`.
-    pub fn get_age(&self, height: Height, time: Duration) -> Duration {
+    pub fn get_age(&self, height: Height, time: ClockTime) -> ClockTime {
         let Some(certified_at) = self.certified.get_time(height) else {
-            return Duration::ZERO;
+            return ClockTime::default();
         };
         let start = self
             .ordered_by_backup
             .get_time(height)
             .into_iter()
             .chain(self.named_by_peers.get_time(height))
-            .fold(certified_at + CERTIFICATE_ALLOWANCE, Duration::min);
+            .fold(certified_at + CERTIFICATE_ALLOWANCE, ClockTime::min);
         self.get_time_since(Some(start.max(certified_at + FORWARDING_DELAY)), time)
     }
 
     /// Like [`Self::get_age`], but the clock starts with the certificate, as in W6.
-    pub fn get_age_since_certificate(&self, height: Height, time: Duration) -> Duration {
+    pub fn get_age_since_certificate(&self, height: Height, time: ClockTime) -> ClockTime {
         self.get_time_since(self.certified.get_time(height), time)
     }
 
     /// Like [`Self::get_age`], but only a backup's commit starts the clock, as in P3.
-    pub fn get_age_since_backup(&self, height: Height, time: Duration) -> Duration {
+    pub fn get_age_since_backup(&self, height: Height, time: ClockTime) -> ClockTime {
         self.get_time_since(self.ordered_by_backup.get_time(height), time)
     }
 
@@ -190,9 +195,9 @@ impl Lane {
         total.saturating_add(missing_count.saturating_mul(estimate))
     }
 
-    fn get_time_since(&self, start: Option<Duration>, time: Duration) -> Duration {
+    fn get_time_since(&self, start: Option<ClockTime>, time: ClockTime) -> ClockTime {
         let start = start.map_or(time, |start| start.max(self.earliest_clock_start));
-        time.saturating_sub(start)
+        time - start
     }
 
     fn evict_oldest_banks(&mut self) {

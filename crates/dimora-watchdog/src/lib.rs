@@ -5,21 +5,24 @@
 
 mod banks;
 mod clock;
+mod conditions;
 mod config;
 mod evidence_file;
 mod explain;
 mod findings;
 mod lane;
-mod latency;
 pub mod limits;
+mod measurements;
+mod observation;
 mod rules;
 mod suspects;
 mod timeline;
 mod verdict;
 mod watchdog;
 
+pub use conditions::Conditions;
 pub use config::WatchdogConfig;
 pub use evidence_file::EvidenceFile;
 pub use explain::explain_verdict;
 pub use verdict::{EvidenceError, Verdict, Witness, is_violation, verify_evidence};
-pub use watchdog::{Conditions, Watchdog};
+pub use watchdog::Watchdog;

@@ -21,25 +21,30 @@ pub const LAG: LagLimits = LagLimits {
     leak_divisor: 50,
 };
 
-/// Tolerates a pause of 3 s every 30 s.
+/// Tolerates a pause of 3 s every 30 s, even if the primary then takes a second to catch up.
 pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     margin: Duration::from_millis(1000),
-    budget: Duration::from_millis(2300),
-    leak_divisor: 10,
+    budget: Duration::from_millis(3300),
+    leak_divisor: 8,
 };
+
+/// The greatest lag that any batch may have.
+pub const MAX_LAG: Duration = Duration::from_millis(3300);
 
 /// For this long after a replacement on complaints, the limits for the cooldown apply (P4).
 pub const COOLDOWN: Duration = Duration::from_secs(600);
 
-/// The fixed limits suit a quorum whose round trip and two syncs take at most this long.
-pub const NOMINAL_LATENCY: Duration = Duration::from_millis(200);
-/// The greatest excess over `NOMINAL_LATENCY` that lengthens a limit, beyond two of the observer's own
-/// syncs. A proposal's time expires after half of such a round trip, so a more distant quorum cannot vote.
-pub const MAX_EXCESS_LATENCY: Duration = Duration::from_secs(10);
-/// The multiple of the excess latency that a primary gets to propose a batch or to reconnect.
-pub const PROPOSAL_ROUND_COUNT: u32 = 2;
-/// The multiple of the excess latency that a primary gets to start a view or to commit a batch.
+/// A round adds at most this much to the round clock.
+pub const NOMINAL_ROUND: Duration = Duration::from_millis(200);
+/// A round ends after this long in any case. A node with a longer round trip or longer syncs cannot vote.
+pub const MAX_ROUND: Duration = Duration::from_secs(20);
+/// The rounds that a primary gets to start a view or to commit a batch.
 pub const COMMIT_ROUND_COUNT: u32 = 4;
+
+/// Longer syncs lengthen the limits of P3.
+pub const SLOW_SYNC: Duration = Duration::from_secs(1);
+/// A proposal and its two votes each wait for the sync in progress and for their own.
+pub const COMMIT_SYNC_COUNT: u32 = 6;
 
 /// The time from a certificate until this node forwards it to the master's primary. No clock starts
 /// earlier, since hostile nodes can reveal a certificate together with a backup's commit.
@@ -83,10 +88,9 @@ pub const DISCONNECTION: Duration = Duration::from_millis(300);
 pub const DISCONNECTION_IN_COOLDOWN: Duration = Duration::from_secs(1);
 /// `unreachable` is suspended for this long after a quorum returns, while nodes redial each other.
 pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
+/// In the cooldown, a primary gets this long after a quorum returns to start voting.
+pub const RESTART_GRACE: Duration = Duration::from_secs(5);
 
-/// `no_progress`: the master commits nothing for this long although it has work.
-pub const NO_PROGRESS: Duration = Duration::from_secs(5);
-pub const NO_PROGRESS_IN_COOLDOWN: Duration = DEADLINE_IN_COOLDOWN;
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).
 pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 /// No rule of P3 runs before a takeover, so the timeout ends this long after a backup's first commit in

@@ -4,13 +4,14 @@
 //! timeline was full at that moment.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use dimora_types::Height;
 
+use crate::clock::ClockTime;
+
 pub struct Timeline {
     /// Increasing in both height and time.
-    marks: VecDeque<(Height, Duration)>,
+    marks: VecDeque<(Height, ClockTime)>,
     max_mark_count: usize,
     height: Height,
 }
@@ -28,7 +29,7 @@ impl Timeline {
         self.height
     }
 
-    pub fn record_height(&mut self, height: Height, time: Duration) {
+    pub fn record_height(&mut self, height: Height, time: ClockTime) {
         if height <= self.height {
             return;
         }
@@ -40,7 +41,7 @@ impl Timeline {
     }
 
     /// Returns when `height`, which must not have been pruned, was reached.
-    pub fn get_time(&self, height: Height) -> Option<Duration> {
+    pub fn get_time(&self, height: Height) -> Option<ClockTime> {
         let index = self.marks.partition_point(|mark| mark.0 < height);
         self.marks.get(index).map(|mark| mark.1)
     }

@@ -29,6 +29,16 @@ impl Peers {
         self.queues.record_sample(delay, env.config.tick_interval);
     }
 
+    /// Returns the newest round trip with `node`, if it is responsive.
+    pub fn measure_round_trip(&self, env: &Environment, node: NodeId) -> Option<Duration> {
+        if node == env.node {
+            return Some(Duration::ZERO);
+        }
+        // An echo waits for an announcement of each side.
+        let echo_age = self[node].measure_echo_age(env.node, env.uptime())?;
+        Some(echo_age.saturating_sub(env.config.progress_interval * 2))
+    }
+
     /// Returns for each node the time of a round trip with it and of two of its syncs, since a vote waits
     /// for the current group commit and for its own. It is `None` for an unresponsive node.
     pub fn measure_latencies(
@@ -40,9 +50,7 @@ impl Peers {
             if node == env.node {
                 return Some(own_sync_duration * 2);
             }
-            // An echo waits for an announcement of each side.
-            let echo_age = peer.measure_echo_age(env.node, env.uptime())?;
-            let round_trip = echo_age.saturating_sub(env.config.progress_interval * 2);
+            let round_trip = self.measure_round_trip(env, node)?;
             let syncs_ms = peer.get_progress(env.uptime())?.sync_ms.saturating_mul(2);
             Some(round_trip + Duration::from_millis(syncs_ms))
         })

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use dimora_types::{Height, InstanceId, InstanceProgress, NodeId};
 use dimora_watchdog::Watchdog;
-use dimora_watchdog::limits::PROPOSAL_ROUND_COUNT;
 
 use crate::agreement::{Agreement, Instance};
 use crate::environment::Environment;
@@ -17,17 +16,12 @@ use crate::lanes::Lanes;
 use crate::peers::Peers;
 use crate::timers::ConditionTimer;
 
-/// Backup votes are suspended while a master proposal has been uncommitted for this long.
+/// A proposal, a vote or a commit that takes longer than this is late.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Once a commit has been awaited for this long, the interval of the master's proposals grows in
 /// proportion to the wait. By then an eighth of the window is used, and the rest lasts for minutes.
 const PACING_START: Duration = Duration::from_millis(640);
-
-/// `disk_latency` falls by at most this multiple of the elapsed time. It is the length of two syncs, so
-/// once the disk is fast again it reaches 0 within the length of one slow sync. If it fell more slowly,
-/// it would excuse a slow primary between two periods of slow disks.
-const DISK_LATENCY_FALL_FACTOR: u32 = 2;
 
 /// A vote that is uncommitted for longer than this may be waiting for a node that lacks the proposal.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(150);
@@ -41,11 +35,6 @@ pub struct MasterStall {
     /// Set in the cooldown while a responsive node's votes may take longer than `STALL_TIMEOUT`. It is
     /// unset if the master's proposals are as late, since the rules of P3 need the backups then.
     has_slow_voter: bool,
-    /// Set while the disks are so slow that a correct primary may trail a backup's by seconds, unless
-    /// the master's proposals are later than that explains.
-    has_slow_disks: bool,
-    /// The part of the excess latency that this node's own recent syncs explain.
-    disk_latency: Duration,
     proposal_interval: Duration,
     /// For each node, the height of `uncommitted` when its complaint was last answered.
     answered_heights: Vec<Height>,
@@ -59,7 +48,7 @@ impl MasterStall {
         }
     }
 
-    /// Forgets what was measured in the previous view. The disks and voters are as slow as before.
+    /// Forgets what was measured in the previous view. The voters are as slow as before.
     pub fn reset(&mut self) {
         self.uncommitted.reset();
         self.is_stalled = false;
@@ -90,10 +79,6 @@ impl MasterStall {
         let is_acceptable = !agreement.holds_expiring_proposal(env, peers);
         let unproposed_age = watchdog.measure_unproposed_age(uptime);
 
-        let disk_latency = self.update_disk_latency(env, watchdog.get_excess_latency(), committer);
-        self.has_slow_disks = disk_latency > STALL_TIMEOUT * 2
-            && unproposed_age < STALL_TIMEOUT + disk_latency * PROPOSAL_ROUND_COUNT;
-
         let latencies = peers.measure_latencies(env, committer.get_sync_duration(uptime));
         self.has_slow_voter = is_acceptable
             && !watchdog.get_cooldown_remaining(uptime).is_zero()
@@ -111,51 +96,18 @@ impl MasterStall {
             (env.config.proposal_interval.mul_f64(pacing_factor)).min(STALL_TIMEOUT);
     }
 
-    /// Returns the part of `excess_latency` that this node's syncs explain now. A single slow sync counts
-    /// but is not remembered, or the backups would follow a slow primary until the next one.
-    fn update_disk_latency(
-        &mut self,
-        env: &Environment,
-        excess_latency: Duration,
-        committer: &GroupCommitter,
-    ) -> Duration {
-        let remembered =
-            (self.disk_latency).saturating_sub(env.config.tick_interval * DISK_LATENCY_FALL_FACTOR);
-        let lasting = committer.get_ongoing_duration(env.uptime()) * 2;
-        self.disk_latency = remembered.max(lasting).min(excess_latency);
-        let latest = committer.get_sync_duration(env.uptime()) * 2;
-        self.disk_latency.max(latest.min(excess_latency))
-    }
-
-    /// Returns true if this node must not vote in `backup`. Beside a slow voter, what a backup commits
-    /// before the stall is noticed could wait for the master beyond the limit of P3. So the backup then
-    /// commits nothing that the master has proposed and not committed, and on slow disks nothing before it.
+    /// Returns true if this node must not vote in `backup`. Beside a slow voter, a batch that a backup commits
+    /// could wait for the master beyond the limit of P3. So the backup then commits nothing that the master
+    /// has proposed and not committed.
     pub fn holds_back(&self, backup: &Instance, master: &Instance, lanes: &Lanes) -> bool {
         let is_ahead_of_master = || {
             let locked = &backup.lock()?.proposal.cut;
-            let proposed = if self.has_slow_disks {
-                locked
-            } else {
-                &master.get_accepted()?.cut
-            };
+            let proposed = &master.get_accepted()?.cut;
             Some(lanes.iter().enumerate().any(|(index, lane)| {
                 locked.0[index].height.min(proposed.0[index].height) > lane.committed_height()
             }))
         };
-        self.is_stalled
-            || ((self.has_slow_voter || self.has_slow_disks) && is_ahead_of_master() == Some(true))
-    }
-
-    /// A backup can be a vote ahead of a correct master when the disks turn slow, and that vote then takes
-    /// seconds. The primary has done its part if this node has accepted all that the backups have committed.
-    pub fn is_awaiting_slow_disks(&self, agreement: &Agreement) -> bool {
-        let master = agreement.master();
-        let mut commits = agreement.backups().iter().filter_map(Instance::committed);
-        self.has_slow_disks
-            && master.get_accepted().is_some_and(|accepted| {
-                accepted.view == master.view()
-                    && commits.all(|it| accepted.cut.covers(&it.proposal.cut.heights()))
-            })
+        self.has_slow_voter && is_ahead_of_master() == Some(true)
     }
 
     /// W7: a node that counts a proposal vetoes the complaint of one that lacks it, and f false sources

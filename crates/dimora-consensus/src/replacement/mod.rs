@@ -8,6 +8,7 @@ mod backups;
 mod bars;
 mod complaints;
 mod endorsements;
+mod excess_latency;
 mod master_stall;
 mod monitor;
 mod observations;
@@ -35,6 +36,7 @@ use crate::peers::Peers;
 use crate::timers::ConditionTimer;
 use complaints::Complaints;
 use endorsements::Endorsements;
+use excess_latency::ExcessLatency;
 use master_stall::MasterStall;
 use proofs::Proofs;
 
@@ -44,6 +46,7 @@ pub struct Replacement {
     proofs: Proofs,
     endorsements: Endorsements,
     master_stall: MasterStall,
+    excess_latency: ExcessLatency,
     /// For each instance, heights that the master has committed and that instance has not.
     backup_lags: Vec<ConditionTimer<Vec<Height>>>,
     /// Runs while this node, as the master's primary, lacks a certificate that its chain needs.
@@ -62,6 +65,7 @@ impl Replacement {
             proofs: Proofs::default(),
             endorsements: Endorsements::default(),
             master_stall: MasterStall::new(node_count),
+            excess_latency: ExcessLatency::default(),
             backup_lags: vec![ConditionTimer::default(); env.committee.instance_count()],
             unproven_timer: ConditionTimer::default(),
             barred_nodes: Vec::new(),
@@ -74,7 +78,7 @@ impl Replacement {
 
     /// Returns by how much the quorum's recent latency exceeds what the fixed limits assume.
     pub fn get_excess_latency(&self) -> Duration {
-        self.watchdog.get_excess_latency()
+        self.excess_latency.get_excess()
     }
 
     /// Returns the least time between two master proposals, which grows while a commit is late (W1).

@@ -14,6 +14,9 @@ use crate::group_commit::GroupCommitter;
 use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::tally::find_nth_highest;
+
+const LATE_BATCH_AGE: Duration = Duration::from_secs(1);
 
 impl Replacement {
     pub fn monitor_primaries(
@@ -32,6 +35,16 @@ impl Replacement {
         self.master_stall
             .update_state(env, &self.watchdog, agreement, peers, committer);
         let conditions = self.sample_conditions(env, agreement, peers, committer);
+        if env.has_quorum {
+            let has_late_batch =
+                self.watchdog.measure_uncommitted_age(env.uptime()) > LATE_BATCH_AGE;
+            (self.excess_latency).record_sample(
+                conditions,
+                has_late_batch,
+                env.config.tick_interval,
+            );
+        }
+        self.record_accepted(env, agreement);
         self.monitor_master(env, conditions, agreement, peers, outbox);
         self.monitor_backups(env, agreement, peers, outbox);
         self.resign_if_chain_is_unprovable(env, agreement, lanes, outbox);
@@ -78,16 +91,27 @@ impl Replacement {
         let is_primary = primary == env.node;
         let sync_duration = committer.get_sync_duration(env.uptime());
         let awaited_latency = self.measure_awaited_latency(env, sync_duration, agreement, peers);
+        let peer_syncs = (peers.get_responsive(env.uptime()))
+            .map(|(_, progress)| Duration::from_millis(progress.sync_ms));
+        let syncs = peer_syncs.chain([sync_duration]);
+        let round_trips = (env.committee.nodes()).map(|node| {
+            peers
+                .measure_round_trip(env, node)
+                .unwrap_or(MAX_ROUND_TRIP)
+        });
+        let round_trip = find_nth_highest(round_trips, env.committee.weak_quorum());
         Conditions {
             is_primary_connected: is_primary || peers[primary].is_connected(),
             is_primary_responsive: is_primary || peers[primary].is_voting(env.uptime()),
             is_quorum_responsive: env.has_quorum,
-            is_master_stalled: self.master_stall.is_stalled(),
-            is_awaiting_slow_disks: self.master_stall.is_awaiting_slow_disks(agreement),
             is_awaiting_view_changes: agreement.is_awaiting_view_changes(),
-            quorum_latency: peers.measure_quorum_latency(env, sync_duration),
-            sync_duration,
-            awaited_latency: awaited_latency.unwrap_or_default(),
+            round_duration: peers.measure_quorum_latency(env, sync_duration),
+            round_trip: round_trip
+                .unwrap_or_default()
+                .saturating_add(peers.queues().get_batch_delay()),
+            own_sync: sync_duration,
+            common_sync: find_nth_highest(syncs, env.committee.quorum()).unwrap_or_default(),
+            awaited_round: awaited_latency.unwrap_or_default(),
         }
     }
 

@@ -23,6 +23,14 @@ impl Replacement {
             .record_certified(&lanes.get_certified_heights(), env.uptime());
     }
 
+    /// Call it at each tick.
+    pub(super) fn record_accepted(&mut self, env: &Environment, agreement: &Agreement) {
+        let master = agreement.master();
+        if let Some(proposal) = master.get_accepted().filter(|it| it.view == master.view()) {
+            (self.watchdog).record_accepted(&proposal.cut.heights(), env.uptime());
+        }
+    }
+
     /// Takes a master proposal that this node can vote for (W1).
     pub fn record_proposal(&mut self, env: &Environment, proposal: &SignedProposal) {
         self.watchdog

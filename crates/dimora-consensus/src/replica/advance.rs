@@ -39,7 +39,9 @@ impl Replica {
             &mut self.outbox,
         );
         self.dispatch(notices);
-        self.agreement.cast_votes(&self.env, id, &mut self.outbox);
+        if !(self.replacement).are_votes_suspended(id, &self.lanes, &self.agreement) {
+            self.agreement.cast_votes(&self.env, id, &mut self.outbox);
+        }
     }
 
     fn deliver_blocks(&mut self) {

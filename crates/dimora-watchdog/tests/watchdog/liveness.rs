@@ -190,7 +190,7 @@ fn the_new_view_timeout_excludes_a_bounded_wait_for_view_changes() {
 /// Returns an observer whose quorum has taken `latency_ms` for long enough.
 fn create_observer_with_latency(latency_ms: u64) -> Observer {
     let mut observer = Observer::new();
-    observer.conditions.quorum_latency = Duration::from_millis(latency_ms);
+    observer.conditions.round_duration = Duration::from_millis(latency_ms);
     assert_eq!(observer.run(5000, propose_all), None);
     observer
 }

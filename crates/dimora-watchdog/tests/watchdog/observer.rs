@@ -46,17 +46,7 @@ impl Observer {
         let (config, now) = (WatchdogConfig::default(), Duration::ZERO);
         let mut observer = Self {
             watchdog: Watchdog::new(config, &create_committee(), &[0; LANE_COUNT], now),
-            conditions: Conditions {
-                is_primary_connected: true,
-                is_primary_responsive: true,
-                is_quorum_responsive: true,
-                is_master_stalled: false,
-                is_awaiting_slow_disks: false,
-                is_awaiting_view_changes: false,
-                sync_duration: Duration::ZERO,
-                awaited_latency: Duration::ZERO,
-                quorum_latency: Duration::ZERO,
-            },
+            conditions: Conditions::HEALTHY,
             now,
             height: 0,
             backup_count: 4,

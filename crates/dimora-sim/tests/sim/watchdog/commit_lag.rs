@@ -31,6 +31,9 @@ fn hidden_master_votes_beside_a_late_voter_put_no_backup_five_seconds_ahead() ->
     }
     assert!(simulation.get_longest_wait() > from_s(7));
     assert_eq!(list_rules(&simulation).len(), 1);
-    assert!(greatest_lag_ms < 5000, "a backup is {greatest_lag_ms} ms ahead");
+    assert!(
+        greatest_lag_ms < 5000,
+        "a backup is {greatest_lag_ms} ms ahead"
+    );
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The `throughput` rule (P3), and each instance's rate and lag for operators.
+//! The window of the `throughput` rule (P3), and each instance's rate and lag for operators.
 //!
 //! A ratio alone fires on bursts, at night and when a backup catches up. A master that really is
 //! below the ratio for the whole window falls further behind all the time, whereas one that waits for a
@@ -27,13 +27,13 @@ struct Sample {
     heights: Vec<Height>,
 }
 
-pub struct ThroughputRule {
+pub struct Throughput {
     current: Sample,
     /// Oldest first, reaching back just beyond `THROUGHPUT_WINDOW`.
     samples: VecDeque<Sample>,
 }
 
-impl ThroughputRule {
+impl Throughput {
     pub fn new(instance_count: usize, heights: Vec<Height>) -> Self {
         let current = Sample {
             time: Duration::ZERO,

@@ -1,0 +1,26 @@
+//! Accumulates the time during which the master lags, so that short repeated stalls add up.
+
+use std::time::Duration;
+
+use crate::limits::LagLimits;
+
+#[derive(Default)]
+pub struct LateTime(Duration);
+
+impl LateTime {
+    /// Returns the accumulated time, or 0 if `lag` is within the margin now.
+    pub fn record_sample(
+        &mut self,
+        limits: &LagLimits,
+        lag: Duration,
+        elapsed: Duration,
+    ) -> Duration {
+        if lag <= limits.margin {
+            // The cap lets a node whose own link was bad for long stop complaining soon after.
+            self.0 = (self.0.min(limits.budget)).saturating_sub(elapsed / limits.leak_divisor);
+            return Duration::ZERO;
+        }
+        self.0 += elapsed.min(lag - limits.margin);
+        self.0
+    }
+}
