@@ -80,6 +80,10 @@ pub struct WatchdogStatus {
     pub instances: Vec<InstanceMeasurement>,
     pub worst_banks: Vec<BankDelay>,
     pub cooldown_remaining_ms: u64,
+    /// The size of the watchdog's tables. Only the node's own monitor gets it.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

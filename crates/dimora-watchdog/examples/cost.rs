@@ -1,5 +1,5 @@
-//! Measures one watchdog's processor time and peak heap at the reference load: 40,000 transfers/s
-//! among 2,400 banks with Zipf 1.2 weights, and one batch per lane every 4 ms.
+//! Measures one watchdog's processor time and peak heap, with 2,400 banks of Zipf 1.2 weights and one
+//! batch per lane every 4 ms.
 //!
 //! `cargo run --release -p dimora-watchdog --example cost`
 
@@ -17,7 +17,8 @@ static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 const LANE_COUNT: usize = 13;
 const STEP: Duration = Duration::from_millis(4);
-const TRANSFERS_PER_BATCH: usize = 13;
+const TRANSFERS_PER_S: [usize; 3] = [40_000, 450_000, 2_000_000];
+const MIB: f64 = (1 << 20) as f64;
 /// Each case's name and the instance that stops for good.
 const CASES: [(&str, Option<InstanceId>); 3] = [
     ("all instances run", None),
@@ -25,8 +26,19 @@ const CASES: [(&str, Option<InstanceId>); 3] = [
     ("the master stops", Some(InstanceId::MASTER)),
 ];
 
-/// Returns the share of one core and the peak heap in MiB.
-fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f64, f64) {
+struct Cost {
+    core_share: f64,
+    peak_mib: f64,
+    /// What `watchdog_memory_bytes` shows at the end.
+    reported_mib: f64,
+}
+
+fn measure_cost(
+    transfers_per_s: usize,
+    stopped_instance: Option<InstanceId>,
+    duration: Duration,
+) -> Cost {
+    let transfers_per_batch = (transfers_per_s as f64 * STEP.as_secs_f64()) as usize / LANE_COUNT;
     let keys =
         (0..LANE_COUNT as u8).map(|index| (SecretKey::from_seed([index; 32]).public_key(), ""));
     let committee = Committee::new(Digest([0; 32]), &keys.collect::<Vec<_>>()).expect("13 nodes");
@@ -38,7 +50,10 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
         .take(1 << 20)
         .map(|index| BankId(index as u32 + 1))
         .collect();
-    let mut batches = banks.chunks_exact(2 * TRANSFERS_PER_BATCH).cycle();
+    let batches: Vec<_> = (banks.chunks_exact(2 * transfers_per_batch))
+        .map(|batch| BatchBanks::new(batch.iter().copied(), std::iter::empty()))
+        .collect();
+    let mut batches = batches.iter().cycle();
 
     ALLOCATOR.reset_peak_usage();
     let (initial_bytes, started_at) = (ALLOCATOR.current_usage(), Instant::now());
@@ -55,8 +70,9 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
             watchdog.record_batch(
                 lane,
                 height,
-                TRANSFERS_PER_BATCH as u64,
-                BatchBanks::new(batch.iter().copied(), std::iter::empty()),
+                transfers_per_batch as u64,
+                // A copy, so that the heap shows a list that only the watchdog keeps.
+                BatchBanks::new(batch.ids().iter().copied(), std::iter::empty()),
             );
         }
         watchdog.record_certified(&get_heights(15), now);
@@ -73,24 +89,44 @@ fn measure_cost(stopped_instance: Option<InstanceId>, duration: Duration) -> (f6
             std::hint::black_box(watchdog.poll_finding(Conditions::HEALTHY, now));
         }
     }
-    let peak_mib = (ALLOCATOR.peak_usage() - initial_bytes) as f64 / f64::from(1 << 20);
-    (started_at.elapsed().div_duration_f64(duration), peak_mib)
+    Cost {
+        core_share: started_at.elapsed().div_duration_f64(duration),
+        peak_mib: (ALLOCATOR.peak_usage() - initial_bytes) as f64 / MIB,
+        reported_mib: watchdog.get_status(duration).memory_bytes as f64 / MIB,
+    }
 }
 
 fn main() {
-    for (name, stopped_instance) in CASES {
-        let (core_share, peak_mib) = measure_cost(stopped_instance, Duration::from_secs(600));
-        println!(
-            "{name}: {:.2}% of a core, {peak_mib:.1} MiB",
-            core_share * 100.0
-        );
+    for transfers_per_s in TRANSFERS_PER_S {
+        for (name, stopped_instance) in CASES {
+            let cost = measure_cost(transfers_per_s, stopped_instance, Duration::from_secs(600));
+            println!(
+                "{transfers_per_s} transfers/s, {name}: {:.2}% of a core, {:.1} MiB, of which {:.1} are reported",
+                cost.core_share * 100.0,
+                cost.peak_mib,
+                cost.reported_mib
+            );
+        }
     }
 }
 
 #[test]
-fn memory_is_bounded_when_an_instance_stops() {
-    for (name, stopped_instance) in CASES {
-        let (_, peak_mib) = measure_cost(stopped_instance, Duration::from_secs(90));
-        assert!(peak_mib < 16.0, "{name}: {peak_mib} MiB");
+fn memory_is_bounded_at_any_rate_and_the_gauge_shows_it() {
+    for transfers_per_s in TRANSFERS_PER_S {
+        for (name, stopped_instance) in CASES {
+            let duration = Duration::from_secs(if transfers_per_s == 40_000 { 90 } else { 15 });
+            let Cost {
+                peak_mib,
+                reported_mib,
+                ..
+            } = measure_cost(transfers_per_s, stopped_instance, duration);
+            let case =
+                format!("{transfers_per_s} transfers/s, {name}: {reported_mib} of {peak_mib} MiB");
+            assert!(peak_mib < 16.0, "{case}");
+            assert!(
+                (peak_mib - reported_mib).abs() < 0.2 + peak_mib / 4.0,
+                "{case}"
+            );
+        }
     }
 }

@@ -123,6 +123,10 @@ impl BankTable {
         delays
     }
 
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.banks.capacity() * size_of::<BankStatistics>()
+    }
+
     fn update_banks(
         &mut self,
         banks: &[BankId],

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use dimora_types::{BankId, BatchBanks, Height, get_epoch_origin};
 
-use crate::clock::ClockTime;
 use crate::config::WatchdogConfig;
 use crate::limits::{CERTIFICATE_ALLOWANCE, FORWARDING_DELAY};
 use crate::timeline::Timeline;
@@ -21,16 +20,18 @@ pub struct Lane {
     pub proposed_height: Height,
     /// The same with the proposals that this node has accepted but does not count yet (W7).
     pub accepted_height: Height,
+    /// The same with those that it has only received.
+    pub received_height: Height,
     /// The height through which batches have been charged to their banks as overtaken.
     pub overtaken_height: Height,
-    /// The first batch that the master omits, and the round time at which a proposal first overtook it.
+    /// The first batch that the master omits, and when a proposal first overtook it.
     pub first_overtake: Option<(Height, Duration)>,
-    /// The last round time from a certificate to its commit by a backup, while the master is behind that.
+    /// The last time from a certificate to its commit by a backup, while the master is behind that.
     pub ordering_latency: Option<Duration>,
     certified: Timeline,
     ordered_by_backup: Timeline,
     named_by_peers: Timeline,
-    earliest_clock_start: ClockTime,
+    earliest_clock_start: Duration,
     transfer_counts: BTreeMap<Height, u64>,
     max_batch_count: usize,
     banks: BTreeMap<Height, BatchBanks>,
@@ -43,13 +44,14 @@ impl Lane {
         Self {
             proposed_height: height,
             accepted_height: height,
+            received_height: height,
             overtaken_height: height,
             first_overtake: None,
             ordering_latency: None,
             certified: Timeline::new(height, config.max_timestamp_count),
             ordered_by_backup: Timeline::new(height, config.max_timestamp_count),
             named_by_peers: Timeline::new(height, config.max_timestamp_count),
-            earliest_clock_start: ClockTime::default(),
+            earliest_clock_start: Duration::ZERO,
             transfer_counts: BTreeMap::new(),
             max_batch_count: config.max_batch_count / lane_count,
             banks: BTreeMap::new(),
@@ -73,16 +75,16 @@ impl Lane {
         }
     }
 
-    pub fn record_certificate(&mut self, height: Height, time: ClockTime) {
+    pub fn record_certificate(&mut self, height: Height, time: Duration) {
         self.certified.record_height(height, time);
     }
 
-    pub fn record_backup_commit(&mut self, height: Height, time: ClockTime) {
+    pub fn record_backup_commit(&mut self, height: Height, time: Duration) {
         self.ordered_by_backup.record_height(height, time);
     }
 
     /// Complaints repeat, so a batch whose certificate is still missing is recorded later.
-    pub fn record_named_batch(&mut self, height: Height, time: ClockTime) {
+    pub fn record_named_batch(&mut self, height: Height, time: Duration) {
         self.named_by_peers
             .record_height(height.min(self.certified_height()), time);
     }
@@ -99,11 +101,12 @@ impl Lane {
     pub fn reset_view(&mut self, committed_height: Height) {
         self.proposed_height = committed_height;
         self.accepted_height = committed_height;
+        self.received_height = committed_height;
         self.overtaken_height = committed_height;
         self.first_overtake = None;
     }
 
-    pub fn restart_clocks(&mut self, time: ClockTime) {
+    pub fn restart_clocks(&mut self, time: Duration) {
         self.earliest_clock_start = time;
     }
 
@@ -130,31 +133,31 @@ impl Lane {
         }
     }
 
-    pub fn get_certification_time(&self, height: Height) -> Option<ClockTime> {
+    pub fn get_certification_time(&self, height: Height) -> Option<Duration> {
         self.certified.get_time(height)
     }
 
     /// Returns the time from the start of the clock of the batch at `height` until `time`.
-    pub fn get_age(&self, height: Height, time: ClockTime) -> ClockTime {
+    pub fn get_age(&self, height: Height, time: Duration) -> Duration {
         let Some(certified_at) = self.certified.get_time(height) else {
-            return ClockTime::default();
+            return Duration::ZERO;
         };
         let start = self
             .ordered_by_backup
             .get_time(height)
             .into_iter()
             .chain(self.named_by_peers.get_time(height))
-            .fold(certified_at + CERTIFICATE_ALLOWANCE, ClockTime::min);
+            .fold(certified_at + CERTIFICATE_ALLOWANCE, Duration::min);
         self.get_time_since(Some(start.max(certified_at + FORWARDING_DELAY)), time)
     }
 
     /// Like [`Self::get_age`], but the clock starts with the certificate, as in W6.
-    pub fn get_age_since_certificate(&self, height: Height, time: ClockTime) -> ClockTime {
+    pub fn get_age_since_certificate(&self, height: Height, time: Duration) -> Duration {
         self.get_time_since(self.certified.get_time(height), time)
     }
 
     /// Like [`Self::get_age`], but only a backup's commit starts the clock, as in P3.
-    pub fn get_age_since_backup(&self, height: Height, time: ClockTime) -> ClockTime {
+    pub fn get_age_since_backup(&self, height: Height, time: Duration) -> Duration {
         self.get_time_since(self.ordered_by_backup.get_time(height), time)
     }
 
@@ -195,9 +198,22 @@ impl Lane {
         total.saturating_add(missing_count.saturating_mul(estimate))
     }
 
-    fn get_time_since(&self, start: Option<ClockTime>, time: ClockTime) -> ClockTime {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let timelines = [
+            &self.certified,
+            &self.ordered_by_backup,
+            &self.named_by_peers,
+        ];
+        let timeline_bytes: usize = timelines.map(Timeline::estimate_memory_bytes).iter().sum();
+        let entry_bytes = self.transfer_counts.len() * size_of::<(Height, u64)>()
+            + self.banks.len() * size_of::<(Height, BatchBanks)>();
+        // Ascending insertions leave the nodes of a B-tree half full.
+        timeline_bytes + 2 * entry_bytes + self.bank_reference_count * size_of::<BankId>()
+    }
+
+    fn get_time_since(&self, start: Option<Duration>, time: Duration) -> Duration {
         let start = start.map_or(time, |start| start.max(self.earliest_clock_start));
-        time - start
+        time.saturating_sub(start)
     }
 
     fn evict_oldest_banks(&mut self) {

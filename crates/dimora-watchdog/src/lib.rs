@@ -20,7 +20,7 @@ mod timeline;
 mod verdict;
 mod watchdog;
 
-pub use conditions::Conditions;
+pub use conditions::{Conditions, Latencies};
 pub use config::WatchdogConfig;
 pub use evidence_file::EvidenceFile;
 pub use explain::explain_verdict;

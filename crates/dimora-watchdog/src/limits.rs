@@ -21,28 +21,35 @@ pub const LAG: LagLimits = LagLimits {
     leak_divisor: 50,
 };
 
-/// Tolerates a pause of 3 s every 30 s, even if the primary then takes a second to catch up.
+/// Tolerates a pause of 3 s every 30 s.
 pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     margin: Duration::from_millis(1000),
-    budget: Duration::from_millis(3300),
+    budget: Duration::from_millis(2300),
     leak_divisor: 8,
 };
 
-/// The greatest lag that any batch may have.
-pub const MAX_LAG: Duration = Duration::from_millis(3300);
+/// A primary that is catching up from a pause gets this much more budget while its lag is under
+/// `CATCH_UP_LAG`. No batch waits longer for that.
+pub const CATCH_UP_BUDGET: Duration = Duration::from_secs(1);
+pub const CATCH_UP_LAG: Duration = Duration::from_secs(2);
 
 /// For this long after a replacement on complaints, the limits for the cooldown apply (P4).
 pub const COOLDOWN: Duration = Duration::from_secs(600);
 
-/// A round adds at most this much to the round clock.
+/// The fixed limits suit a quorum whose round trip and two syncs take at most this long.
 pub const NOMINAL_ROUND: Duration = Duration::from_millis(200);
-/// A round ends after this long in any case. A node with a longer round trip or longer syncs cannot vote.
-pub const MAX_ROUND: Duration = Duration::from_secs(20);
+/// The longest round trip and the longest sync that lengthen a limit. A slower node cannot vote.
+pub const MAX_LATENCY: Duration = Duration::from_secs(10);
+/// The rounds that a primary gets to propose a batch or to reconnect.
+pub const PROPOSAL_ROUND_COUNT: u32 = 2;
 /// The rounds that a primary gets to start a view or to commit a batch.
 pub const COMMIT_ROUND_COUNT: u32 = 4;
 
 /// Longer syncs lengthen the limits of P3.
 pub const SLOW_SYNC: Duration = Duration::from_secs(1);
+/// When all disks turn slow, a proposal gets one sync and this long. The sync before stops the clock after
+/// 2 s, since the nodes then stop voting, and the primary may have been 500 ms behind a backup's commit.
+pub const ONSET_ALLOWANCE: Duration = Duration::from_millis(2500);
 /// A proposal and its two votes each wait for the sync in progress and for their own.
 pub const COMMIT_SYNC_COUNT: u32 = 6;
 

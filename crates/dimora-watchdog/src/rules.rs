@@ -8,46 +8,32 @@ use std::time::Duration;
 use dimora_types::Rule;
 
 use crate::limits::{
-    BANK_OVERTAKE, COMMIT_ROUND_COUNT, COMMIT_SYNC_COUNT, DEADLINE, DEADLINE_IN_COOLDOWN,
-    DISCONNECTION, DISCONNECTION_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN, MAX_LAG, MAX_NEW_VIEW_TIMEOUT,
-    NOMINAL_ROUND, OVERTAKE, REQUEST_AGE, SLOW_SYNC,
+    BANK_OVERTAKE, CATCH_UP_BUDGET, CATCH_UP_LAG, COMMIT_ROUND_COUNT, COMMIT_SYNC_COUNT, DEADLINE,
+    DEADLINE_IN_COOLDOWN, DISCONNECTION, DISCONNECTION_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN,
+    MAX_NEW_VIEW_TIMEOUT, ONSET_ALLOWANCE, OVERTAKE, PROPOSAL_ROUND_COUNT, REQUEST_AGE, SLOW_SYNC,
 };
 use crate::observation::Observation;
 
 type Judge = fn(&Observation) -> Option<Duration>;
 
+#[rustfmt::skip]
 const BUDGETED_RULES: [(Rule, Judge); 4] = [
-    (Rule::Lag, |it| check_limit(it.late_time, LAG.budget)),
-    (Rule::BankLatency, |it| {
-        check_limit(it.bank_overtake, BANK_OVERTAKE)
-    }),
-    (Rule::Deadline, |it| {
-        check_limit(it.uncommitted_age, DEADLINE)
-    }),
-    (Rule::Unreachable, |it| {
-        judge_disconnection(it, DISCONNECTION)
-    }),
+    (Rule::Lag, |it| check_limit(it.delays.late_time, LAG.budget)),
+    (Rule::BankLatency, |it| check_limit(it.delays.bank_overtake, BANK_OVERTAKE)),
+    (Rule::Deadline, |it| judge_deadline(it, DEADLINE)),
+    (Rule::Unreachable, |it| judge_disconnection(it, DISCONNECTION)),
 ];
 
+#[rustfmt::skip]
 const PERMANENT_RULES: [(Rule, Judge); 8] = [
-    (Rule::Lag, |it| {
-        check_limit(it.very_late_time, LAG_IN_COOLDOWN.budget).or(check_limit(it.lag, MAX_LAG))
-    }),
-    (Rule::Lag, judge_staleness),
-    (Rule::Overtake, |it| check_limit(it.overtake, OVERTAKE)),
+    (Rule::Lag, judge_long_lag),
+    
+    (Rule::Overtake, |it| check_limit(it.delays.overtake, OVERTAKE)),
     (Rule::RequestAge, judge_request_age),
-    (Rule::Throughput, |it| {
-        it.is_throughput_low.then_some(it.commit_lag.duration)
-    }),
-    (Rule::Deadline, |it| {
-        let limit = DEADLINE_IN_COOLDOWN + it.awaited_round * COMMIT_ROUND_COUNT;
-        check_limit(it.uncommitted_age, limit)
-    }),
-    (Rule::Unreachable, |it| {
-        let is_absent = it.takeover.is_some_and(|it| it.is_successor_absent);
-        let absence = is_absent.then_some(it.disconnected_time.real);
-        absence.or(judge_disconnection(it, DISCONNECTION_IN_COOLDOWN))
-    }),
+    (Rule::Throughput, |it| it.delays.is_throughput_low.then_some(it.delays.commit_lag)),
+    (Rule::Deadline, |it| judge_deadline(it, DEADLINE_IN_COOLDOWN)),
+    (Rule::Unreachable, |it| judge_disconnection(it, DISCONNECTION_IN_COOLDOWN)),
+    (Rule::Unreachable, judge_absence),
     (Rule::NoProgress, judge_takeover),
 ];
 
@@ -65,37 +51,58 @@ fn check_limit(measured: Duration, limit: Duration) -> Option<Duration> {
     (measured >= limit).then_some(measured)
 }
 
-fn judge_disconnection(observation: &Observation, limit: Duration) -> Option<Duration> {
-    let time = observation.disconnected_time;
-    (time.round >= limit).then_some(time.real)
-}
-
-/// The primary's syncs have no part in the staleness, so this rule keeps its speed on slow disks. Only
-/// this node's own ack can complete a certificate here one sync before any other node can know it.
-fn judge_staleness(observation: &Observation) -> Option<Duration> {
-    let staleness = observation.staleness;
-    let link_allowance = staleness.longest_round_trip.saturating_sub(NOMINAL_ROUND) * 2;
-    let limit = MAX_LAG.max(staleness.longest_own_sync + SLOW_SYNC) + link_allowance;
-    check_limit(staleness.duration, limit)
+fn judge_long_lag(observation: &Observation) -> Option<Duration> {
+    let mut budget = LAG_IN_COOLDOWN.budget;
+    if observation.delays.lag < CATCH_UP_LAG {
+        budget += CATCH_UP_BUDGET;
+    }
+    check_limit(observation.delays.very_late_time, budget)
 }
 
 /// P3. When the disks turn slow, a backup can be ahead of a correct primary. That primary's proposal waits
-/// for two syncs, of which the clock counts only 2 s of the first, and its commit waits for four more.
+/// for two syncs, and its commit for four more.
 fn judge_request_age(observation: &Observation) -> Option<Duration> {
-    let proposal_lag = observation.proposal_lag;
-    let proposal_limit = REQUEST_AGE + proposal_lag.longest_common_sync.saturating_sub(SLOW_SYNC);
-    let commit_lag = observation.commit_lag;
+    let latencies = observation.latencies;
+    let proposal_limit = REQUEST_AGE.max(latencies.common_sync + ONSET_ALLOWANCE);
     let mut commit_limit = REQUEST_AGE;
-    if commit_lag.longest_own_sync > SLOW_SYNC {
-        commit_limit += commit_lag.longest_own_sync * COMMIT_SYNC_COUNT;
+    if latencies.own_sync > SLOW_SYNC {
+        commit_limit += latencies.own_sync * COMMIT_SYNC_COUNT;
     }
-    check_limit(commit_lag.duration, commit_limit)
-        .or(check_limit(proposal_lag.duration, proposal_limit))
+    check_limit(observation.delays.commit_lag, commit_limit)
+        .or(check_limit(observation.delays.proposal_lag, proposal_limit))
+}
+
+/// W6: only the master's commit of a batch's height ends its time, whatever is proposed.
+fn judge_deadline(observation: &Observation, limit: Duration) -> Option<Duration> {
+    let allowance = observation
+        .latencies
+        .get_round_allowance(COMMIT_ROUND_COUNT)
+        + observation.awaited_round * COMMIT_ROUND_COUNT;
+    check_limit(observation.delays.uncommitted_age, limit + allowance)
+}
+
+fn judge_disconnection(observation: &Observation, limit: Duration) -> Option<Duration> {
+    let allowance = observation
+        .latencies
+        .get_link_allowance(PROPOSAL_ROUND_COUNT);
+    check_limit(observation.disconnected_time, limit + allowance)
+}
+
+/// R3: in a fast cluster, a successor that is not a responsive voter is passed at once.
+fn judge_absence(observation: &Observation) -> Option<Duration> {
+    let allowance = observation
+        .latencies
+        .get_round_allowance(PROPOSAL_ROUND_COUNT);
+    check_limit(observation.takeover?.absence?, allowance)
 }
 
 fn judge_takeover(observation: &Observation) -> Option<Duration> {
     let takeover = observation.takeover?;
-    let is_overdue = takeover.elapsed.round >= takeover.timeout
-        || takeover.time_since_backup_commit >= MAX_NEW_VIEW_TIMEOUT;
-    is_overdue.then_some(takeover.elapsed.real.max(takeover.time_since_backup_commit))
+    let allowance = observation
+        .latencies
+        .get_round_allowance(COMMIT_ROUND_COUNT);
+    check_limit(takeover.elapsed, takeover.timeout + allowance).or(check_limit(
+        takeover.time_since_backup_commit,
+        MAX_NEW_VIEW_TIMEOUT,
+    ))
 }

@@ -82,6 +82,11 @@ impl Suspects {
         self.batches.push_back(suspect);
     }
 
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let bank_count: usize = self.batches.iter().map(|it| it.banks.len()).sum();
+        bank_count * size_of::<BankId>()
+    }
+
     /// Returns the held batches, and their banks with the likeliest target first.
     pub fn rank_banks(&self, table: &BankTable) -> (Vec<HeldBatch>, Vec<BankId>) {
         // An earlier pause of the primary held batches at random. It is disregarded if there is

@@ -4,14 +4,13 @@
 //! timeline was full at that moment.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use dimora_types::Height;
 
-use crate::clock::ClockTime;
-
 pub struct Timeline {
     /// Increasing in both height and time.
-    marks: VecDeque<(Height, ClockTime)>,
+    marks: VecDeque<(Height, Duration)>,
     max_mark_count: usize,
     height: Height,
 }
@@ -29,7 +28,7 @@ impl Timeline {
         self.height
     }
 
-    pub fn record_height(&mut self, height: Height, time: ClockTime) {
+    pub fn record_height(&mut self, height: Height, time: Duration) {
         if height <= self.height {
             return;
         }
@@ -41,9 +40,13 @@ impl Timeline {
     }
 
     /// Returns when `height`, which must not have been pruned, was reached.
-    pub fn get_time(&self, height: Height) -> Option<ClockTime> {
+    pub fn get_time(&self, height: Height) -> Option<Duration> {
         let index = self.marks.partition_point(|mark| mark.0 < height);
         self.marks.get(index).map(|mark| mark.1)
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.marks.capacity() * size_of::<(Height, Duration)>()
     }
 
     pub fn prune_through(&mut self, height: Height) {

@@ -32,7 +32,7 @@ impl Replacement {
         };
         let master_heights = master_commit.proposal.cut.heights();
         let is_judging = env.has_quorum && !self.master_stall.is_stalled();
-        let allowance = self.get_excess_latency() * COMMIT_ROUND_COUNT;
+        let allowance = self.watchdog.get_round_allowance(COMMIT_ROUND_COUNT);
         for id in env.committee.instances().skip(1) {
             let backup = &agreement.instances()[id.index()];
             let is_behind = |heights: &Vec<_>| {

@@ -1,8 +1,8 @@
 //! What this node does while the master's commits wait for voters, and not for its primary.
 //!
 //! Hostile nodes can vote only in the backups, and leave the master waiting for a slow correct node. The
-//! backups would then outrun a correct primary (W3). So this node holds its backup votes back, and the
-//! master's primary proposes less often, so that its window does not fill (W1).
+//! backups would then outrun a correct primary (W3). So in the cooldown this node holds its backup votes
+//! back, and at any time the master's primary proposes less often, so that its window does not fill (W1).
 
 use std::time::Duration;
 
@@ -32,9 +32,10 @@ pub struct MasterStall {
     uncommitted: ConditionTimer<Height>,
     /// Set while that has lasted for `STALL_TIMEOUT`.
     is_stalled: bool,
-    /// Set in the cooldown while a responsive node's votes may take longer than `STALL_TIMEOUT`. It is
-    /// unset if the master's proposals are as late, since the rules of P3 need the backups then.
+    /// Set while a responsive node's votes may take longer than `STALL_TIMEOUT`.
     has_slow_voter: bool,
+    /// Set if the master's proposals are as late. The rules of P3 need the backups then.
+    is_primary_late: bool,
     proposal_interval: Duration,
     /// For each node, the height of `uncommitted` when its complaint was last answered.
     answered_heights: Vec<Height>,
@@ -77,13 +78,11 @@ impl MasterStall {
         // A vote for a proposal that the other nodes find stale suspends no backup vote, or the primary
         // could stop the backups through one node.
         let is_acceptable = !agreement.holds_expiring_proposal(env, peers);
-        let unproposed_age = watchdog.measure_unproposed_age(uptime);
+        self.is_primary_late =
+            !is_acceptable || watchdog.measure_unproposed_age(uptime) >= STALL_TIMEOUT;
 
         let latencies = peers.measure_latencies(env, committer.get_sync_duration(uptime));
-        self.has_slow_voter = is_acceptable
-            && !watchdog.get_cooldown_remaining(uptime).is_zero()
-            && unproposed_age < STALL_TIMEOUT
-            && latencies.flatten().max() > Some(STALL_TIMEOUT);
+        self.has_slow_voter = latencies.flatten().max() > Some(STALL_TIMEOUT);
 
         let master = agreement.master();
         let is_uncommitted = |height: &Height| *height > master.committed_height();
@@ -98,8 +97,14 @@ impl MasterStall {
 
     /// Returns true if this node must not vote in `backup`. Beside a slow voter, a batch that a backup commits
     /// could wait for the master beyond the limit of P3. So the backup then commits nothing that the master
-    /// has proposed and not committed.
-    pub fn holds_back(&self, backup: &Instance, master: &Instance, lanes: &Lanes) -> bool {
+    /// has proposed and not committed, and nothing before a successor has proposed the backlog.
+    pub fn holds_back(
+        &self,
+        backup: &Instance,
+        master: &Instance,
+        is_takeover_pending: bool,
+        lanes: &Lanes,
+    ) -> bool {
         let is_ahead_of_master = || {
             let locked = &backup.lock()?.proposal.cut;
             let proposed = &master.get_accepted()?.cut;
@@ -107,7 +112,9 @@ impl MasterStall {
                 locked.0[index].height.min(proposed.0[index].height) > lane.committed_height()
             }))
         };
-        self.has_slow_voter && is_ahead_of_master() == Some(true)
+        self.has_slow_voter
+            && (is_takeover_pending
+                || (!self.is_primary_late && is_ahead_of_master() == Some(true)))
     }
 
     /// W7: a node that counts a proposal vetoes the complaint of one that lacks it, and f false sources

@@ -8,7 +8,7 @@ mod backups;
 mod bars;
 mod complaints;
 mod endorsements;
-mod excess_latency;
+
 mod master_stall;
 mod monitor;
 mod observations;
@@ -36,7 +36,7 @@ use crate::peers::Peers;
 use crate::timers::ConditionTimer;
 use complaints::Complaints;
 use endorsements::Endorsements;
-use excess_latency::ExcessLatency;
+
 use master_stall::MasterStall;
 use proofs::Proofs;
 
@@ -46,12 +46,14 @@ pub struct Replacement {
     proofs: Proofs,
     endorsements: Endorsements,
     master_stall: MasterStall,
-    excess_latency: ExcessLatency,
+
     /// For each instance, heights that the master has committed and that instance has not.
     backup_lags: Vec<ConditionTimer<Vec<Height>>>,
     /// Runs while this node, as the master's primary, lacks a certificate that its chain needs.
     unproven_timer: ConditionTimer<()>,
     barred_nodes: Vec<NodeId>,
+    /// For each node, whether it has been a responsive voter since a quorum was last unresponsive.
+    joined_nodes: Vec<bool>,
 }
 
 impl Replacement {
@@ -65,10 +67,11 @@ impl Replacement {
             proofs: Proofs::default(),
             endorsements: Endorsements::default(),
             master_stall: MasterStall::new(node_count),
-            excess_latency: ExcessLatency::default(),
+
             backup_lags: vec![ConditionTimer::default(); env.committee.instance_count()],
             unproven_timer: ConditionTimer::default(),
             barred_nodes: Vec::new(),
+            joined_nodes: vec![false; node_count],
         }
     }
 
@@ -78,7 +81,7 @@ impl Replacement {
 
     /// Returns by how much the quorum's recent latency exceeds what the fixed limits assume.
     pub fn get_excess_latency(&self) -> Duration {
-        self.excess_latency.get_excess()
+        self.watchdog.get_round_allowance(1)
     }
 
     /// Returns the least time between two master proposals, which grows while a commit is late (W1).
@@ -87,18 +90,24 @@ impl Replacement {
     }
 
     /// W3: returns true if this node must not vote in instance `id` now, because that backup could outrun
-    /// a correct master.
+    /// a correct master in the cooldown.
     pub fn are_votes_suspended(
         &self,
+        env: &Environment,
         id: InstanceId,
         lanes: &Lanes,
         agreement: &Agreement,
     ) -> bool {
         let instance = &agreement.instances()[id.index()];
+        let is_takeover_pending = self.watchdog.is_takeover_pending();
         !id.is_master()
-            && self
-                .master_stall
-                .holds_back(instance, agreement.master(), lanes)
+            && !self.watchdog.get_cooldown_remaining(env.uptime()).is_zero()
+            && (self.master_stall).holds_back(
+                instance,
+                agreement.master(),
+                is_takeover_pending,
+                lanes,
+            )
     }
 
     /// `issued_after` is this node's own uptime, as the sender last heard it. Returns true if the complaint

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use dimora_types::Role;
-use dimora_watchdog::Conditions;
 use dimora_watchdog::limits::DEADLINE;
+use dimora_watchdog::{Conditions, Latencies};
 
 use super::Replacement;
 use super::complaints::MAX_ROUND_TRIP;
@@ -15,8 +15,6 @@ use crate::lanes::Lanes;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::tally::find_nth_highest;
-
-const LATE_BATCH_AGE: Duration = Duration::from_secs(1);
 
 impl Replacement {
     pub fn monitor_primaries(
@@ -34,17 +32,11 @@ impl Replacement {
         }
         self.master_stall
             .update_state(env, &self.watchdog, agreement, peers, committer);
-        let conditions = self.sample_conditions(env, agreement, peers, committer);
-        if env.has_quorum {
-            let has_late_batch =
-                self.watchdog.measure_uncommitted_age(env.uptime()) > LATE_BATCH_AGE;
-            (self.excess_latency).record_sample(
-                conditions,
-                has_late_batch,
-                env.config.tick_interval,
-            );
+        for (has_joined, (_, peer)) in self.joined_nodes.iter_mut().zip(peers.iter()) {
+            *has_joined = env.has_quorum && (*has_joined || peer.is_voting(env.uptime()));
         }
-        self.record_accepted(env, agreement);
+        let conditions = self.sample_conditions(env, agreement, peers, committer);
+        self.record_newest_proposals(env, agreement);
         self.monitor_master(env, conditions, agreement, peers, outbox);
         self.monitor_backups(env, agreement, peers, outbox);
         self.resign_if_chain_is_unprovable(env, agreement, lanes, outbox);
@@ -91,26 +83,13 @@ impl Replacement {
         let is_primary = primary == env.node;
         let sync_duration = committer.get_sync_duration(env.uptime());
         let awaited_latency = self.measure_awaited_latency(env, sync_duration, agreement, peers);
-        let peer_syncs = (peers.get_responsive(env.uptime()))
-            .map(|(_, progress)| Duration::from_millis(progress.sync_ms));
-        let syncs = peer_syncs.chain([sync_duration]);
-        let round_trips = (env.committee.nodes()).map(|node| {
-            peers
-                .measure_round_trip(env, node)
-                .unwrap_or(MAX_ROUND_TRIP)
-        });
-        let round_trip = find_nth_highest(round_trips, env.committee.weak_quorum());
         Conditions {
             is_primary_connected: is_primary || peers[primary].is_connected(),
             is_primary_responsive: is_primary || peers[primary].is_voting(env.uptime()),
+            has_primary_joined: is_primary || self.joined_nodes[primary.index()],
             is_quorum_responsive: env.has_quorum,
             is_awaiting_view_changes: agreement.is_awaiting_view_changes(),
-            round_duration: peers.measure_quorum_latency(env, sync_duration),
-            round_trip: round_trip
-                .unwrap_or_default()
-                .saturating_add(peers.queues().get_batch_delay()),
-            own_sync: sync_duration,
-            common_sync: find_nth_highest(syncs, env.committee.quorum()).unwrap_or_default(),
+            latencies: measure_latencies(env, sync_duration, peers),
             awaited_round: awaited_latency.unwrap_or_default(),
         }
     }
@@ -135,5 +114,21 @@ impl Replacement {
             }
         }
         Some(latency?.min(MAX_ROUND_TRIP))
+    }
+}
+
+fn measure_latencies(env: &Environment, own_sync: Duration, peers: &Peers) -> Latencies {
+    let peer_syncs = (peers.get_responsive(env.uptime()))
+        .map(|(_, progress)| Duration::from_millis(progress.sync_ms));
+    let common_sync = find_nth_highest(peer_syncs.chain([own_sync]), env.committee.quorum());
+    let round_trips = (env.committee.nodes())
+        .map(|node| peers.measure_round_trip(env, node).unwrap_or(Duration::MAX));
+    let round_trip = find_nth_highest(round_trips, env.committee.weak_quorum());
+    Latencies {
+        round: peers.measure_quorum_latency(env, own_sync),
+        round_trip: (round_trip.unwrap_or_default())
+            .saturating_add(peers.queues().get_batch_delay()),
+        own_sync,
+        common_sync: common_sync.unwrap_or_default(),
     }
 }

@@ -1,5 +1,7 @@
 //! Tells the watchdog what happens to batches and proposals.
 
+use std::sync::Arc;
+
 use dimora_types::{Block, SignedBatch, SignedProposal};
 
 use super::Replacement;
@@ -23,10 +25,15 @@ impl Replacement {
             .record_certified(&lanes.get_certified_heights(), env.uptime());
     }
 
-    /// Call it at each tick.
-    pub(super) fn record_accepted(&mut self, env: &Environment, agreement: &Agreement) {
+    /// Takes the newest master proposals that are accepted and received. Call it at each tick.
+    pub(super) fn record_newest_proposals(&mut self, env: &Environment, agreement: &Agreement) {
         let master = agreement.master();
-        if let Some(proposal) = master.get_accepted().filter(|it| it.view == master.view()) {
+        let is_current = |proposal: &&Arc<SignedProposal>| proposal.view == master.view();
+        let received = master.get_proposals_above(master.accepted_height()).last();
+        if let Some(proposal) = received.filter(is_current) {
+            (self.watchdog).record_received(&proposal.cut.heights(), env.uptime());
+        }
+        if let Some(proposal) = master.get_accepted().filter(is_current) {
             (self.watchdog).record_accepted(&proposal.cut.heights(), env.uptime());
         }
     }

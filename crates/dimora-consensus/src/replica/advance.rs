@@ -39,7 +39,7 @@ impl Replica {
             &mut self.outbox,
         );
         self.dispatch(notices);
-        if !(self.replacement).are_votes_suspended(id, &self.lanes, &self.agreement) {
+        if !(self.replacement).are_votes_suspended(&self.env, id, &self.lanes, &self.agreement) {
             self.agreement.cast_votes(&self.env, id, &mut self.outbox);
         }
     }

@@ -56,6 +56,7 @@ impl Replica {
             self.timers.expire(Timer::Tick);
         }
         self.recovery.handle_durable();
+        self.record_durable_acks();
         let previous_height = self.committer.durable_height();
         self.committer.handle_durable(&self.env, &mut self.outbox);
         let block_count = self

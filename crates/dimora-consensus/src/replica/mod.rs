@@ -22,7 +22,9 @@ pub use inspection::{Inspection, TableSizes};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Committee, Height, NodeId, ReplicaStatus, SecretKey, SignedRequest};
+use dimora_types::{
+    Committee, Height, NodeId, ReplicaStatus, SecretKey, SignedRequest, SignedStatement,
+};
 
 use crate::agreement::Agreement;
 use crate::api::{Admission, Core, CutPolicy, Effect, Input, Now, WindowUsage};
@@ -77,6 +79,8 @@ pub struct Replica {
     needs_advance: bool,
     /// The sequence number of this node's last statement at the last tick.
     tick_sequence: u64,
+    /// The statement in the group commit that is in flight.
+    unsynced_statement: Option<Arc<SignedStatement>>,
     /// The lowest block on the disk, as the driver has reported it.
     first_block_height: Height,
 }

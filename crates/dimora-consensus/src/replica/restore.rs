@@ -78,6 +78,7 @@ impl Replica {
             diagnosis: Diagnosis::default(),
             needs_advance: true,
             tick_sequence: 0,
+            unsynced_statement: None,
             first_block_height: 0,
             peers,
             env,

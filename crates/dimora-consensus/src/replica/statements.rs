@@ -49,6 +49,14 @@ impl Replica {
         self.needs_advance = true;
     }
 
+    /// This node's own acks count once they are durable, so a lane's certificate can always be sent at once (L2).
+    pub(super) fn record_durable_acks(&mut self) {
+        if let Some(statement) = self.unsynced_statement.take() {
+            self.lanes.record_acks(&statement);
+            self.needs_advance = true;
+        }
+    }
+
     /// Sends this node's last statement again in case it was lost or skipped, unless a new one is on its way.
     pub(super) fn repeat_statement(&mut self) {
         let uptime = self.env.uptime();
@@ -76,7 +84,10 @@ impl Replica {
         let statement = (self.signer).sign_statement(env, &self.lanes, &self.agreement, outbox);
         (self.recipients).send_statement(env, &statement, &self.peers, outbox);
         self.restart_timer(Timer::StatementRepeat);
-        self.record_statement(statement.clone());
+        self.agreement.record_votes(&statement);
+        self.peers.record_statement(statement.clone());
+        self.unsynced_statement = Some(statement.clone());
+        self.needs_advance = true;
         records.push(JournalRecord::Statement(statement));
         records.extend(self.signer.build_withheld_record());
     }

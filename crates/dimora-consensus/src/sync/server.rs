@@ -31,6 +31,9 @@ const END_OF_ANSWER_BURST: Duration = Duration::from_millis(200);
 /// assembled for the one answer, and it is encoded and sent by the threads that send the votes.
 const CONTROL_BYTE_WEIGHT: usize = 4;
 
+/// While syncs take at most this long, a lane's certificate leaves with the other messages of a group commit.
+const MAX_CERTIFICATE_WAIT: Duration = Duration::from_millis(100);
+
 #[derive(Debug, Default)]
 struct PeerBudgets {
     bytes: Budget,
@@ -68,6 +71,7 @@ impl FetchServer {
 
     /// Sends as many of `messages` as the peer's budget allows. They may hold this node's newest
     /// votes, so they wait for the group commit. None is queued behind a stalled disk.
+    /// A lane's certificate holds only durable acks, and does not wait for a slow disk (L2).
     pub fn serve_messages(
         &mut self,
         env: &Environment,
@@ -77,7 +81,10 @@ impl FetchServer {
         outbox: &mut Outbox,
     ) {
         for message in messages {
-            if !self.has_budget(env, peer) || committer.is_disk_stalled(env.uptime()) {
+            let is_urgent = matches!(message, PeerMessage::CutCertificate(_))
+                && committer.get_sync_duration(env.uptime()) > MAX_CERTIFICATE_WAIT;
+            let is_blocked = !is_urgent && committer.is_disk_stalled(env.uptime());
+            if is_blocked || !self.has_budget(env, peer) {
                 return;
             }
             let weight = if message.is_bulk() {
@@ -90,7 +97,11 @@ impl FetchServer {
             self.budgets[peer.index()]
                 .bytes
                 .charge_cost(cost, env.uptime());
-            outbox.send_after_commit(Recipient::Node(peer), message);
+            if is_urgent {
+                outbox.send_now(Recipient::Node(peer), message);
+            } else {
+                outbox.send_after_commit(Recipient::Node(peer), message);
+            }
         }
     }
 

@@ -53,6 +53,7 @@ pub fn record_event(metrics: &Metrics, event: &Event) {
             warn!(
                 %view,
                 rule = %finding.rule,
+                bank_count = finding.banks.len(),
                 measured_ms = finding.measured_ms,
                 banks = ?banks.collect::<Vec<_>>(),
                 "the watchdog complains about the master primary"

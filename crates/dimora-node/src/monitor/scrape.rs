@@ -193,6 +193,8 @@ impl Snapshot {
             "Remaining cooldown of the watchdog",
             cooldown_s,
         );
+        let help = "Size of the watchdog's tables, which is bounded whatever the load";
+        self.add_gauge("watchdog_memory_bytes", help, watchdog.memory_bytes as f64);
     }
 
     fn add_process_state(&mut self) {

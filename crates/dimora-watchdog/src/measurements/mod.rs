@@ -5,4 +5,4 @@ pub mod overtake;
 pub mod reachability;
 pub mod takeover;
 pub mod throughput;
-pub mod worst_conditions;
+pub mod worst_latencies;

@@ -8,53 +8,44 @@ use std::time::Duration;
 use dimora_types::{Height, NodeId};
 
 use crate::banks::BankTable;
-use crate::clock::ClockTime;
 use crate::lane::Lane;
 use crate::limits::{BANK_OVERTAKE, OVERTAKE_PERSISTENCE};
+use crate::observation::Delays;
 use crate::suspects::{Hold, Suspects};
 
-/// The greatest overtakes, in round time.
-#[derive(Default)]
-pub struct Overtakes {
-    /// Of a batch that the primary has gone on omitting for `OVERTAKE_PERSISTENCE`.
-    pub any_batch: Duration,
-    /// Of a batch with a bank that has `LATE_EPISODE_COUNT` late episodes.
-    pub one_bank: Duration,
-}
-
-/// Advances `lanes` to the proposed `heights`, charges every batch to its banks, and raises `overtakes`.
+/// Advances `lanes` to the proposed `heights`, charges every batch to its banks, and raises the overtakes
+/// in `delays`. An overtake counts only beyond `allowance`.
 pub fn measure_overtakes(
     lanes: &mut [Lane],
     heights: &[Height],
     banks: &mut BankTable,
     suspects: &mut Suspects,
-    overtakes: &mut Overtakes,
-    time: ClockTime,
+    delays: &mut Delays,
+    allowance: Duration,
+    time: Duration,
 ) {
-    let mut newest_certificate_at = ClockTime::default();
+    let mut newest_certificate_at = Duration::ZERO;
     for (lane, &height) in lanes.iter_mut().zip(heights) {
         if height <= lane.proposed_height {
             continue;
         }
         for (batch_height, batch_banks) in lane.list_batches(lane.proposed_height, height) {
-            banks.record_proposed(
-                batch_banks,
-                lane.get_age(batch_height, time).real,
-                time.real,
-            );
+            banks.record_proposed(batch_banks, lane.get_age(batch_height, time), time);
         }
         let certified_at = lane.get_certification_time(height).unwrap_or_default();
         newest_certificate_at = newest_certificate_at.max(certified_at);
         lane.proposed_height = height;
     }
 
+    let newest_certificate_at = newest_certificate_at.saturating_sub(allowance);
+
     for (index, lane) in (0..).zip(lanes) {
         let height = lane.proposed_height.saturating_add(1);
-        let overtake = lane.get_age(height, newest_certificate_at).round;
+        let overtake = lane.get_age(height, newest_certificate_at);
         if overtake < BANK_OVERTAKE {
             continue;
         }
-        let delay = lane.get_age(height, time).real;
+        let delay = lane.get_age(height, time);
         let batch_banks = lane.get_banks(height);
         let hold = Hold {
             lane: NodeId(index),
@@ -63,16 +54,16 @@ pub fn measure_overtakes(
             is_overtaken: true,
             banks: batch_banks,
         };
-        suspects.record_hold(hold, time.real);
+        suspects.record_hold(hold, time);
 
         let first_overtake = lane.first_overtake.filter(|first| first.0 == height);
-        let first_overtaken_at = first_overtake.map_or(time.round, |first| first.1);
+        let first_overtaken_at = first_overtake.map_or(time, |first| first.1);
         lane.first_overtake = Some((height, first_overtaken_at));
-        if time.round >= first_overtaken_at + OVERTAKE_PERSISTENCE {
-            overtakes.any_batch = overtakes.any_batch.max(overtake);
+        if time >= first_overtaken_at + OVERTAKE_PERSISTENCE {
+            delays.overtake = delays.overtake.max(overtake);
         }
         if charge_banks(lane, banks, newest_certificate_at, time) {
-            overtakes.one_bank = overtakes.one_bank.max(overtake);
+            delays.bank_overtake = delays.bank_overtake.max(overtake);
         }
     }
 }
@@ -81,17 +72,16 @@ pub fn measure_overtakes(
 fn charge_banks(
     lane: &mut Lane,
     banks: &mut BankTable,
-    newest_certificate_at: ClockTime,
-    time: ClockTime,
+    newest_certificate_at: Duration,
+    time: Duration,
 ) -> bool {
     let mut charged_height = lane.overtaken_height.max(lane.proposed_height);
     let mut has_fired = false;
     for (height, batch_banks) in lane.list_batches(charged_height, lane.certified_height()) {
-        if lane.get_age(height, newest_certificate_at).round < BANK_OVERTAKE {
+        if lane.get_age(height, newest_certificate_at) < BANK_OVERTAKE {
             break;
         }
-        has_fired |=
-            banks.record_overtaken(batch_banks, lane.get_age(height, time).real, time.real);
+        has_fired |= banks.record_overtaken(batch_banks, lane.get_age(height, time), time);
         charged_height = height;
     }
     lane.overtaken_height = charged_height;

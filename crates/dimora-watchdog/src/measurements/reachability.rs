@@ -1,55 +1,57 @@
-//! For how long the primary has been disconnected, and whether it may still be starting.
+//! For how long the primary has been disconnected, and how recently a quorum has returned. It has a clock
+//! of its own, since that of the other measurements stops while the primary may be starting.
 
 use std::time::Duration;
 
-use crate::clock::{ClockTime, convert_to_round_time};
+use crate::clock::ObservationClock;
 use crate::conditions::Conditions;
 use crate::limits::{RECONNECTION_GRACE, RESTART_GRACE};
 
-#[derive(Default)]
 pub struct Reachability {
-    /// The real time since a quorum was last unresponsive.
-    quorum_age: Duration,
-    /// The current primary has been a responsive voter since then.
-    has_primary_joined: bool,
-    disconnected_time: ClockTime,
+    clock: ObservationClock,
+    quorum_lost_at: Duration,
+    primary_connected_at: Duration,
+    sampled_at: Duration,
 }
 
 impl Reachability {
-    pub fn record_view(&mut self) {
-        self.has_primary_joined = false;
-        self.disconnected_time = ClockTime::default();
+    pub fn new(now: Duration) -> Self {
+        Self {
+            clock: ObservationClock::new(now),
+            quorum_lost_at: Duration::ZERO,
+            primary_connected_at: Duration::ZERO,
+
+            sampled_at: Duration::ZERO,
+        }
     }
 
-    /// `elapsed` is the real time since the last sample.
-    pub fn record_sample(&mut self, conditions: &Conditions, elapsed: Duration) {
-        if conditions.is_quorum_responsive {
-            self.quorum_age += elapsed;
-            self.has_primary_joined |= conditions.is_primary_responsive;
-        } else {
-            self.quorum_age = Duration::ZERO;
-            self.has_primary_joined = false;
-        }
+    pub fn record_view(&mut self) {
+        self.primary_connected_at = self.sampled_at;
+    }
+
+    pub fn record_sample(&mut self, conditions: &Conditions, now: Duration) {
+        self.sampled_at = self.clock.advance_to(now);
+        self.clock.set_running(conditions.is_quorum_responsive);
+
         if conditions.is_primary_connected {
-            self.disconnected_time = ClockTime::default();
-        } else {
-            // A reconnection waits for no disk.
-            self.disconnected_time.real += elapsed;
-            self.disconnected_time.round += convert_to_round_time(elapsed, conditions.round_trip);
+            self.primary_connected_at = self.sampled_at;
+        }
+        if !conditions.is_quorum_responsive {
+            self.quorum_lost_at = self.sampled_at;
         }
     }
 
     /// After a restart of all nodes, the first 2f+1 can be voting seconds before a correct primary is.
-    pub fn may_primary_be_starting(&self) -> bool {
-        !self.has_primary_joined && self.quorum_age < RESTART_GRACE
+    pub fn are_nodes_starting(&self) -> bool {
+        self.sampled_at < self.quorum_lost_at + RESTART_GRACE
     }
 
     /// Returns true while the nodes may still be redialling each other.
     pub fn is_reconnecting(&self) -> bool {
-        self.quorum_age < RECONNECTION_GRACE
+        self.sampled_at < self.quorum_lost_at + RECONNECTION_GRACE
     }
 
-    pub fn disconnected_time(&self) -> ClockTime {
-        self.disconnected_time
+    pub fn get_disconnected_time(&self) -> Duration {
+        self.sampled_at - self.primary_connected_at
     }
 }

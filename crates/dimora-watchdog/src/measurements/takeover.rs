@@ -9,11 +9,8 @@ use std::time::Duration;
 
 use dimora_types::Height;
 
-use crate::clock::ClockTime;
 use crate::conditions::Conditions;
-use crate::limits::{
-    COMMIT_ROUND_COUNT, DEADLINE, NEW_VIEW_TIMEOUT, NOMINAL_ROUND, VIEW_CHANGE_EXCHANGE,
-};
+use crate::limits::{COMMIT_ROUND_COUNT, DEADLINE, NEW_VIEW_TIMEOUT, VIEW_CHANGE_EXCHANGE};
 use crate::observation::TakeoverProgress;
 
 /// The new-view timeout is at least this multiple of the ordering latency, up to `DEADLINE`.
@@ -21,10 +18,10 @@ const LATENCY_MULTIPLE: u32 = 3;
 const MAX_TIMEOUT_DOUBLING_COUNT: usize = 6;
 
 struct PendingTakeover {
-    entered_at: ClockTime,
+    entered_at: Duration,
     /// The start of the new-view timeout.
-    started_at: ClockTime,
-    /// The real time at which the successor was last a responsive voter, or of `entered_at`.
+    started_at: Duration,
+    /// When the successor was last a responsive voter, or `entered_at`.
     responsive_at: Duration,
     backlog: Vec<Height>,
 }
@@ -35,7 +32,7 @@ pub struct Takeovers {
     failed_view_count: usize,
     /// f+1: so many failures in a row include a correct primary, whose timeout was too short.
     failures_per_doubling: usize,
-    /// A moving average of the round time from a certificate to its first commit by a backup.
+    /// A moving average of the time from a certificate to its first commit by a backup.
     ordering_latency: Duration,
 }
 
@@ -53,11 +50,11 @@ impl Takeovers {
         self.pending.is_some()
     }
 
-    pub fn record_view(&mut self, backlog: Vec<Height>, time: ClockTime) {
+    pub fn record_view(&mut self, backlog: Vec<Height>, time: Duration) {
         self.pending = Some(PendingTakeover {
             entered_at: time,
             started_at: time,
-            responsive_at: time.real,
+            responsive_at: time,
             backlog,
         });
         self.failed_view_count += 1;
@@ -90,28 +87,26 @@ impl Takeovers {
         &mut self,
         conditions: &Conditions,
         time_since_backup_commit: Duration,
-        time: ClockTime,
+        time: Duration,
     ) -> Option<TakeoverProgress> {
         let timeout = self.compute_timeout();
         let takeover = self.pending.as_mut()?;
         // The wait is bounded, because a node that recovers signs no view change.
         if conditions.is_awaiting_view_changes {
             let max_wait = DEADLINE + conditions.awaited_round * COMMIT_ROUND_COUNT;
-            let start = time - (ClockTime::default() + VIEW_CHANGE_EXCHANGE);
+            let start = time.saturating_sub(VIEW_CHANGE_EXCHANGE);
             takeover.started_at =
                 (start.min(takeover.entered_at + max_wait)).max(takeover.started_at);
         }
         let is_responsive = conditions.is_primary_connected && conditions.is_primary_responsive;
         if is_responsive {
-            takeover.responsive_at = time.real;
+            takeover.responsive_at = time;
         }
-        let excess = conditions.round_duration.saturating_sub(NOMINAL_ROUND);
         Some(TakeoverProgress {
             elapsed: time - takeover.started_at,
             timeout,
             time_since_backup_commit,
-            is_successor_absent: !is_responsive
-                && time.real - takeover.responsive_at >= excess.saturating_mul(2),
+            absence: (!is_responsive).then(|| time - takeover.responsive_at),
         })
     }
 

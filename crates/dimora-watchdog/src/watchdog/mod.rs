@@ -1,7 +1,7 @@
 //! Records ordering events, and at each poll turns the rules' verdicts into a [`Finding`].
 //!
-//! `now` is monotonic time since the node started, and `time` is a reading of [`crate::clock`].
-//! Every `heights` argument has one entry per lane.
+//! `now` is monotonic time since the node started, and `time` is observation time (see
+//! [`crate::clock`]). Every `heights` argument has one entry per lane.
 
 mod observe;
 mod report;
@@ -11,41 +11,42 @@ use std::time::Duration;
 use dimora_types::{BatchBanks, Committee, Finding, Height, InstanceId, NodeId, View};
 
 use crate::banks::BankTable;
-use crate::clock::{ClockTime, ObservationClock};
+use crate::clock::ObservationClock;
 use crate::conditions::Conditions;
 use crate::config::WatchdogConfig;
 use crate::findings::Findings;
 use crate::lane::Lane;
-use crate::limits::FORWARDING_DELAY;
+use crate::limits::PROPOSAL_ROUND_COUNT;
 use crate::measurements::late_time::LateTime;
-use crate::measurements::overtake::{Overtakes, measure_overtakes};
+use crate::measurements::overtake::measure_overtakes;
 use crate::measurements::reachability::Reachability;
 use crate::measurements::takeover::Takeovers;
 use crate::measurements::throughput::Throughput;
-use crate::measurements::worst_conditions::WorstConditions;
-use crate::observation::Delay;
+use crate::measurements::worst_latencies::WorstLatencies;
+use crate::observation::Delays;
 use crate::rules::list_violations;
 use crate::suspects::Suspects;
 
 pub struct Watchdog {
     clock: ObservationClock,
-    polled_at: ClockTime,
+    polled_at: Duration,
     lanes: Vec<Lane>,
     /// Indexed by instance, then by lane.
     committed_heights: Vec<Vec<Height>>,
-    /// The real time of the first commit of a backup in this view.
+    view_entered_at: Duration,
+    /// The time of the first commit of a backup in this view.
     backups_resumed_at: Option<Duration>,
-    /// When this node last accepted a proposal that raised the master's cut.
-    accepted_at: ClockTime,
+    /// When the last proposal that raised the master's cut arrived, and the one before it.
+    proposal_received_at: Duration,
+    parent_received_at: Duration,
     /// What the proposals since the last poll have shown.
-    overtakes: Overtakes,
-    staleness: Delay,
+    proposal_delays: Delays,
     late_time: LateTime,
     very_late_time: LateTime,
     throughput: Throughput,
     takeovers: Takeovers,
     reachability: Reachability,
-    worst_conditions: WorstConditions,
+    worst_latencies: WorstLatencies,
     banks: BankTable,
     suspects: Suspects,
     findings: Findings,
@@ -63,10 +64,11 @@ impl Watchdog {
         heights.resize(committee.node_count(), 0);
         Self {
             clock: ObservationClock::new(now),
-            polled_at: ClockTime::default(),
-            accepted_at: ClockTime::default(),
-            overtakes: Overtakes::default(),
-            staleness: Delay::default(),
+            polled_at: Duration::ZERO,
+            proposal_received_at: Duration::ZERO,
+            parent_received_at: Duration::ZERO,
+            proposal_delays: Delays::default(),
+            view_entered_at: Duration::ZERO,
             backups_resumed_at: None,
             lanes: heights
                 .iter()
@@ -79,8 +81,8 @@ impl Watchdog {
             very_late_time: LateTime::default(),
             throughput: Throughput::new(committee.instance_count(), heights),
             takeovers: Takeovers::new(committee.weak_quorum()),
-            reachability: Reachability::default(),
-            worst_conditions: WorstConditions::default(),
+            reachability: Reachability::new(now),
+            worst_latencies: WorstLatencies::default(),
             findings: Findings::default(),
         }
     }
@@ -106,28 +108,25 @@ impl Watchdog {
         }
     }
 
-    /// Records the newest master proposal that this node has accepted in the current view.
-    ///
-    /// A primary chooses a proposal only after it has sent the one before. So a batch that was certified
-    /// long before that one arrived is omitted on purpose, however slow the primary's disk is.
-    pub fn record_accepted(&mut self, heights: &[Height], now: Duration) {
-        let time = self.clock.advance_to(now);
+    /// Records the newest master proposal that this node has received in the current view.
+    pub fn record_received(&mut self, heights: &[Height], now: Duration) {
         let mut is_raised = false;
         for (lane, height) in self.lanes.iter_mut().zip(heights) {
-            is_raised |= *height > lane.accepted_height;
+            is_raised |= *height > lane.received_height;
+            lane.received_height = lane.received_height.max(*height);
+        }
+        if is_raised {
+            self.parent_received_at = self.proposal_received_at;
+            self.proposal_received_at = self.clock.advance_to(now);
+        }
+    }
+
+    /// Records the newest master proposal that this node has accepted in the current view.
+    pub fn record_accepted(&mut self, heights: &[Height], now: Duration) {
+        self.record_received(heights, now);
+        for (lane, height) in self.lanes.iter_mut().zip(heights) {
             lane.accepted_height = lane.accepted_height.max(*height);
         }
-        if !is_raised {
-            return;
-        }
-        let accepted_heights = self.lanes.iter().map(|lane| lane.accepted_height);
-        let age = self
-            .find_greatest_age(accepted_heights, self.accepted_at)
-            .real;
-        let certified_at = self.accepted_at.real - age;
-        let duration = age.saturating_sub(FORWARDING_DELAY);
-        self.staleness = self.worst_conditions.build_delay(certified_at, duration);
-        self.accepted_at = time;
     }
 
     /// Records a master proposal once this node can vote for it and for every earlier one (W1).
@@ -141,12 +140,14 @@ impl Watchdog {
             self.takeovers.record_proposal(heights);
         }
         self.record_accepted(heights, now);
+        let allowance = self.get_round_allowance(PROPOSAL_ROUND_COUNT);
         measure_overtakes(
             &mut self.lanes,
             heights,
             &mut self.banks,
             &mut self.suspects,
-            &mut self.overtakes,
+            &mut self.proposal_delays,
+            allowance,
             time,
         );
     }
@@ -171,7 +172,7 @@ impl Watchdog {
         let time = self.clock.get_time(now);
         if !instance.is_master() {
             self.measure_ordering_latency(heights, time);
-            self.backups_resumed_at.get_or_insert(time.real);
+            self.backups_resumed_at.get_or_insert(time);
         }
         let Some(committed_heights) = self.committed_heights.get_mut(instance.index()) else {
             return;
@@ -186,6 +187,7 @@ impl Watchdog {
             if instance.is_master() {
                 lane.proposed_height = lane.proposed_height.max(height);
                 lane.accepted_height = lane.accepted_height.max(height);
+                lane.received_height = lane.received_height.max(height);
             } else {
                 lane.record_backup_commit(height, time);
             }
@@ -212,8 +214,7 @@ impl Watchdog {
             self.takeovers.record_ordering_latency(latency);
         }
         self.reachability.record_view();
-        self.overtakes = Overtakes::default();
-        self.staleness = Delay::default();
+        self.view_entered_at = time;
         self.late_time = LateTime::default();
         self.very_late_time = LateTime::default();
         self.banks.reset_view();
@@ -231,10 +232,7 @@ impl Watchdog {
     /// Evaluates the rules. Call it every 25 ms. It returns a finding for as long as this node's
     /// complaint should be live.
     pub fn poll_finding(&mut self, conditions: Conditions, now: Duration) -> Option<Finding> {
-        let observation = self.observe_master(conditions, now);
-        if !conditions.is_quorum_responsive {
-            return None;
-        }
+        let observation = self.observe_master(conditions, now)?;
         for (rule, measured) in list_violations(&observation, self.is_in_cooldown(now)) {
             self.findings.record_violation(rule, measured, now);
         }
@@ -242,9 +240,17 @@ impl Watchdog {
         Some(self.build_finding(violation))
     }
 
-    /// Returns the time since the certificate of the oldest batch that the master has not committed.
-    pub fn measure_uncommitted_age(&self, now: Duration) -> Duration {
-        self.measure_age_above(self.committed_heights[0].iter().copied(), now)
+    /// Returns by how much `round_count` rounds exceed what the fixed limits assume, by the longest round
+    /// since the certificate of the oldest uncommitted batch.
+    pub fn get_round_allowance(&self, round_count: u32) -> Duration {
+        self.worst_latencies
+            .get_latencies()
+            .get_round_allowance(round_count)
+    }
+
+    /// Returns true while a new primary has yet to propose the backlog.
+    pub fn is_takeover_pending(&self) -> bool {
+        self.takeovers.is_pending()
     }
 
     /// Returns the time since the certificate of the oldest batch that the master has not proposed.
@@ -259,8 +265,10 @@ impl Watchdog {
         heights: impl Iterator<Item = Height>,
         now: Duration,
     ) -> Duration {
-        self.find_greatest_age(heights, self.clock.get_time(now))
-            .real
+        let time = self.clock.get_time(now);
+        let ages = (self.lanes.iter().zip(heights))
+            .map(|(lane, height)| lane.get_age_since_certificate(height.saturating_add(1), time));
+        ages.max().unwrap_or_default()
     }
 
     pub fn get_cooldown_remaining(&self, now: Duration) -> Duration {
@@ -277,22 +285,12 @@ impl Watchdog {
         self.findings.restore_cooldown(remaining, is_pending, now);
     }
 
-    fn find_greatest_age(
-        &self,
-        heights: impl Iterator<Item = Height>,
-        time: ClockTime,
-    ) -> ClockTime {
-        (self.lanes.iter().zip(heights))
-            .map(|(lane, height)| lane.get_age_since_certificate(height.saturating_add(1), time))
-            .fold(ClockTime::default(), ClockTime::max)
-    }
-
     fn is_in_cooldown(&self, now: Duration) -> bool {
         !self.get_cooldown_remaining(now).is_zero()
     }
 
     /// Times the newest batches that a backup is the first instance to commit.
-    fn measure_ordering_latency(&mut self, heights: &[Height], time: ClockTime) {
+    fn measure_ordering_latency(&mut self, heights: &[Height], time: Duration) {
         let lanes = self.lanes.iter_mut().zip(heights);
         let latencies = (lanes.zip(&self.committed_heights[0]))
             .filter(|((lane, height), master_height)| {
@@ -300,7 +298,7 @@ impl Watchdog {
             })
             .filter_map(|((lane, height), _)| {
                 let latency = time - lane.get_certification_time(*height)?;
-                Some(*lane.ordering_latency.insert(latency.round))
+                Some(*lane.ordering_latency.insert(latency))
             });
         if let Some(latency) = latencies.min() {
             self.takeovers.record_ordering_latency(latency);

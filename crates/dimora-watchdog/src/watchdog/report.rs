@@ -6,6 +6,7 @@ use dimora_types::{Finding, InstanceMeasurement, Rule, WatchdogStatus, convert_t
 
 use super::Watchdog;
 use crate::findings::Violation;
+use crate::lane::Lane;
 use crate::limits::THROUGHPUT_WINDOW;
 
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -28,9 +29,16 @@ impl Watchdog {
             instances: instances.collect(),
             worst_banks: self
                 .banks
-                .list_worst_banks(WORST_BANK_COUNT, self.clock.get_time(now).real),
+                .list_worst_banks(WORST_BANK_COUNT, self.clock.get_time(now)),
             cooldown_remaining_ms: convert_to_ms(self.get_cooldown_remaining(now)),
+            memory_bytes: self.estimate_memory_bytes() as u64,
         }
+    }
+
+    /// Counts the tables that grow with the load or with a stall. The others take under 100 KiB.
+    fn estimate_memory_bytes(&self) -> usize {
+        let lane_bytes: usize = self.lanes.iter().map(Lane::estimate_memory_bytes).sum();
+        lane_bytes + self.banks.estimate_memory_bytes() + self.suspects.estimate_memory_bytes()
     }
 
     pub(super) fn build_finding(&self, Violation { rule, measured }: Violation) -> Finding {

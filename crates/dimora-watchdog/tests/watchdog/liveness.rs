@@ -79,13 +79,13 @@ fn a_successor_must_propose_the_backlog() {
 }
 
 #[test]
-fn proposals_that_never_commit_are_no_progress() {
+fn proposals_that_never_commit_miss_the_deadline() {
     let mut observer = Observer::new();
     observer.backup_count = 0;
     observer.is_master_committing = false;
     assert_eq!(
         observer.run(5100, propose_all).unwrap().1.rule,
-        Rule::NoProgress
+        Rule::Deadline
     );
 }
 
@@ -190,7 +190,7 @@ fn the_new_view_timeout_excludes_a_bounded_wait_for_view_changes() {
 /// Returns an observer whose quorum has taken `latency_ms` for long enough.
 fn create_observer_with_latency(latency_ms: u64) -> Observer {
     let mut observer = Observer::new();
-    observer.conditions.round_duration = Duration::from_millis(latency_ms);
+    observer.conditions.latencies.round = Duration::from_millis(latency_ms);
     assert_eq!(observer.run(5000, propose_all), None);
     observer
 }

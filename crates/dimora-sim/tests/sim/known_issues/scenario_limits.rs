@@ -81,28 +81,3 @@ fn primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors
         "busy processors delay the replacement: {duration:?}"
     );
 }
-
-/// Pauses the primary for 3 s in the cooldown. For a second it then reads its messages `delay` late.
-fn count_replacements_after_a_pause(delay: Duration) -> Result<usize, Violation> {
-    let mut simulation = start_scaled_load(Duration::ZERO)?;
-    start_cooldown(&mut simulation)?;
-    simulation.run_for(from_s(2))?;
-    let node = simulation.get_master_primary();
-    let pause = simulation.start_fault(Fault::Pause { node });
-    let slowness = simulation.start_fault(Fault::SlowCpu { node, delay });
-    simulation.run_for(from_s(3))?;
-    simulation.stop_fault(pause);
-    simulation.run_for(from_s(1))?;
-    simulation.stop_fault(slowness);
-    simulation.run_for(from_s(3))?;
-    Ok(list_rules(&simulation).len())
-}
-
-/// `cooldown-pause-3s`: the cooldown tolerates 3.3 s, which leaves 0.3 s to resume.
-#[test]
-#[should_panic(expected = "a slow return from a pause ends the view")]
-fn primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown() {
-    assert_eq!(count_replacements_after_a_pause(Duration::ZERO).unwrap(), 1);
-    let count = count_replacements_after_a_pause(from_ms(1500)).unwrap();
-    assert_eq!(count, 1, "a slow return from a pause ends the view");
-}

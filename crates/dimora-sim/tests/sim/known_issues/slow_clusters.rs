@@ -7,9 +7,8 @@ use dimora_types::{InstanceId, NodeId, Rule, View};
 
 use crate::support::*;
 use crate::watchdog::slow_clusters::{
-    P3_TIMEOUT, check_late_voter, check_onsets_before_a_proposal, check_slow_primary_between_pairs,
-    check_throttling_beside_distant_follower, kill_master_primary, list_nodes,
-    restart_with_late_successor, start_coarse_cluster, start_steady_load,
+    P3_TIMEOUT, check_late_voter, check_throttling_beside_distant_follower, kill_master_primary,
+    list_nodes, start_coarse_cluster, start_steady_load,
 };
 
 /// The late node loses its lease on the keys, so the master has no quorum without the hostile node.
@@ -24,20 +23,6 @@ fn hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary() {
 #[should_panic(expected = "a slow primary stays")]
 fn slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced() {
     check_throttling_beside_distant_follower(4000, InstanceId(1)).unwrap();
-}
-
-/// The proposal leaves after two syncs, which exceed the limit of `request_age`.
-#[test]
-#[should_panic(expected = "onsets of slow syncs end views")]
-fn syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view() {
-    check_onsets_before_a_proposal(4000).unwrap();
-}
-
-/// The memory of a pair covers the second until the next, so the backups follow the master throughout.
-#[test]
-#[should_panic(expected = "the primary stays")]
-fn slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs() {
-    check_slow_primary_between_pairs(7000).unwrap();
 }
 
 /// The view ends in time, but each step of the takeover then waits for the distant node.
@@ -107,17 +92,4 @@ fn check_restarts_beside_a_hostile_node(slow_duration: std::time::Duration) {
         replacements.len() <= 1,
         "correct primaries are replaced beside a hostile node: {replacements:?}"
     );
-}
-
-/// `unreachable` waits for 2 s after a quorum returns, but the new-view timeout does not.
-#[test]
-#[should_panic(expected = "a successor that is starting is replaced under no_progress")]
-fn successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown() {
-    let rules = restart_with_late_successor(from_ms(1500)).unwrap();
-    assert_eq!(rules[0], Some(Rule::Resignation));
-    assert!(
-        !rules.contains(&Some(Rule::NoProgress)),
-        "a successor that is starting is replaced under no_progress: {rules:?}"
-    );
-    assert_eq!(rules.len(), 1, "{rules:?}");
 }

@@ -544,7 +544,7 @@ fn syncs_that_turn_slow_while_a_backup_is_ahead_end_no_view() -> TestResult {
 
 /// Slows all disks by `delay_ms` five times in the cooldown. The primary receives its messages 150 ms
 /// late, so at each onset a backup can have committed a batch that the primary has yet to propose.
-pub fn check_onsets_before_a_proposal(delay_ms: u64) -> TestResult {
+fn check_onsets_before_a_proposal(delay_ms: u64) -> TestResult {
     let mut simulation = start_steady_load(4)?;
     start_cooldown(&mut simulation)?;
     let nodes = list_nodes(&simulation);
@@ -574,6 +574,12 @@ fn syncs_that_turn_slow_before_a_proposal_end_no_view() -> TestResult {
 #[test]
 fn disks_that_stall_before_a_proposal_end_no_view() -> TestResult {
     check_onsets_before_a_proposal(2800)
+}
+
+/// The proposal leaves after two syncs, which exceed 5 s.
+#[test]
+fn syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view() -> TestResult {
+    check_onsets_before_a_proposal(4000)
 }
 
 #[test]
@@ -615,7 +621,7 @@ fn slow_primary_is_replaced_in_time_between_single_slow_syncs() -> TestResult {
 }
 
 /// In each `period_ms` two syncs in a row take 3 s each. P3 allows 10 s of measurement and 20 s more.
-pub fn check_slow_primary_between_pairs(period_ms: u64) -> TestResult {
+fn check_slow_primary_between_pairs(period_ms: u64) -> TestResult {
     for start_s in [2, 4, 7, 10] {
         let mut simulation = start_steady_load(4)?;
         let start_ms = period_ms + start_s * 1000;
@@ -644,6 +650,38 @@ pub fn check_slow_primary_between_pairs(period_ms: u64) -> TestResult {
 #[test]
 fn slow_primary_is_replaced_in_time_between_pairs_of_slow_syncs() -> TestResult {
     check_slow_primary_between_pairs(12_000)
+}
+
+#[test]
+fn slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs() -> TestResult {
+    check_slow_primary_between_pairs(7000)
+}
+
+/// A proposal takes 3 to 6 s, and the primary falls behind by no more than that in 30 s.
+#[test]
+fn slow_primary_is_replaced_in_time_although_every_sync_takes_three_seconds() -> TestResult {
+    for (ratio, is_in_cooldown) in [(0.6, false), (0.79, false), (0.6, true), (0.79, true)] {
+        let mut simulation = start_steady_load(4)?;
+        if is_in_cooldown {
+            start_cooldown(&mut simulation)?;
+        }
+        let view = simulation.get_view();
+        slow_all_disks(&mut simulation, 3000);
+        simulation.run_for(from_s(30))?;
+        assert_eq!(simulation.get_view(), view);
+        let node = simulation.get_master_primary();
+        let behavior = BehaviorSpec::Throttle { ratio };
+        simulation.start_fault(Fault::Hostile { node, behavior });
+        let filter = DropInputs(|it| matches!(it, PeerMessage::Complaint { .. }));
+        add_behavior(&simulation, node, filter);
+        let is_replaced =
+            simulation.run_until(from_s(10) + P3_TIMEOUT, |it| it.get_view() > view)?;
+        assert!(
+            is_replaced,
+            "ratio {ratio}, is_in_cooldown {is_in_cooldown}"
+        );
+    }
+    Ok(())
 }
 
 #[test]
@@ -735,7 +773,7 @@ fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {
 
 /// All 7 nodes lose power in the cooldown, and the next primary returns `start_delay` after the others.
 /// Returns the rules under which views have ended since.
-pub fn restart_with_late_successor(start_delay: Duration) -> Result<Vec<Option<Rule>>, Violation> {
+fn restart_with_late_successor(start_delay: Duration) -> Result<Vec<Option<Rule>>, Violation> {
     let mut simulation = start_steady_load(7)?;
     start_cooldown(&mut simulation)?;
     simulation.run_for(from_s(3))?;
@@ -757,5 +795,21 @@ pub fn restart_with_late_successor(start_delay: Duration) -> Result<Vec<Option<R
 fn power_loss_in_the_cooldown_ends_one_view_by_resignation() -> TestResult {
     let rules = restart_with_late_successor(Duration::ZERO)?;
     assert_eq!(rules, [Some(Rule::Resignation)]);
+    Ok(())
+}
+
+#[test]
+fn successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown() -> TestResult {
+    for start_delay in [from_ms(1500), from_ms(4500)] {
+        let rules = restart_with_late_successor(start_delay)?;
+        assert_eq!(rules, [Some(Rule::Resignation)], "{start_delay:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn successor_that_stays_down_after_a_power_loss_is_passed() -> TestResult {
+    let rules = restart_with_late_successor(from_s(8))?;
+    assert_eq!(rules, [Some(Rule::Resignation), Some(Rule::Unreachable)]);
     Ok(())
 }
