@@ -42,7 +42,7 @@ time_reads() {
   time_command "watch, 100 blocks" dimora ledger watch --from-height $((height / 2 + 1)) \
     --to-height $((height < 200 ? height : height / 2 + 100)) "${operator[@]}"
   time_command "positions --data" dimora ledger positions --data cluster/node-0/data
-  time_command "transfers --data" timeout 60 dimora ledger transfers --bank bank-1000 \
+  time_command "transfers --data" timeout -s KILL 30 dimora ledger transfers --bank bank-1000 \
     --data cluster/node-0/data --scratch-dir .
 }
 
@@ -76,8 +76,8 @@ start_time=$(date -u +%FT%TZ)
 echo "An empty ledger"
 time_reads
 
-# The timeout skips the testbed's audit, which would read the whole history.
-timeout $((load_seconds + 4)) dimora-testbed run load.toml --attach cluster >load.log 2>&1 &
+# The timeout skips the testbed's audit, which would read the whole history and ignores SIGTERM.
+timeout --foreground -s KILL $((load_seconds + 10)) dimora-testbed run load.toml --attach cluster >load.log 2>&1 &
 sleep $((load_seconds / 2 + 5))
 start_time=$(date -u +%FT%TZ)
 time_command "positions under load" dimora ledger positions "${operator[@]}"
