@@ -80,6 +80,7 @@ impl ImitatedCluster {
                         let status = build_test_status(node, read_wall_clock());
                         NodeMessage::Answer { id, result: Ok(Answer::Status(status.into())) }
                     }
+                    ClientMessage::Barrier { offset } => NodeMessage::Barrier { offset },
                     ClientMessage::Ping => NodeMessage::Pong { refusal: None },
                 },
                 _ = blocks.tick() => {

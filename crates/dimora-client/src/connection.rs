@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dimora_dispatch::{NodeFailure, sanitize_text};
 use dimora_transport::{Connection, FrameReader, TransportError};
-use dimora_types::{ClientMessage, ClusterFile, NodeMessage};
+use dimora_types::{BARRIER_VERSION, ClientMessage, ClusterFile, NodeMessage};
 use tokio::task::JoinSet;
 
 use crate::error::ConnectionError;
@@ -30,12 +30,18 @@ async fn serve_connection(
     let (connection, node_key) = Box::pin(connect_to_node(session, id)).await?;
     // The dispatcher cancels uploads by closing their connection.
     let Connection {
-        reader, mut writer, ..
+        reader,
+        mut writer,
+        version,
+        ..
     } = (connection.discard_unsent_on_close()).map_err(TransportError::from)?;
     let after_sequence = session.context.cluster().chain().last_sequence();
     let subscription = ClientMessage::FollowUpdates { after_sequence };
     writer.write_message(&subscription).await?;
     session.update_from(id, |dispatcher, now| {
+        if version < BARRIER_VERSION {
+            dispatcher.handle_version_without_barriers(id.node);
+        }
         dispatcher.handle_connected(id.node, now)
     });
     // With a task each, a write does not poll the reader, and neither polls the cluster file, which all
@@ -109,6 +115,9 @@ async fn read_messages(
             }
             NodeMessage::Pong { refusal } => {
                 session.update_from(id, |state, now| state.handle_pong(node, refusal, now));
+            }
+            NodeMessage::Barrier { offset } => {
+                session.update_from(id, |state, now| state.handle_barrier(node, offset, now));
             }
             NodeMessage::Updates(updates) => {
                 update_sequence = adopt_page(&session, update_sequence, &updates)?;

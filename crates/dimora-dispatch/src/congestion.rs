@@ -2,8 +2,8 @@
 //! become load.
 //!
 //! While requests are overdue, the client pings its nodes. A node is congested if its pong says so or comes
-//! late. One of f+1 congested nodes is correct, so a copy would be slow too, and resends then wait for the
-//! recent latency. f hostile nodes cannot postpone a resend.
+//! late. Once f+2 are, a copy would be slow too, and resends wait for the recent latency. So f hostile nodes
+//! and one slow correct node cannot postpone a resend.
 
 use std::time::Duration;
 
@@ -15,13 +15,36 @@ use crate::health::ConnectionState;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long a pong shows congestion. The resend delay falls earlier, with the latency.
 const CONGESTION_LIFETIME: Duration = Duration::from_secs(10);
+/// A node is asked again this long before its report expires.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(2);
 
 /// The greatest resend delay, as a multiple of the configured one.
 const MAX_DELAY_FACTOR: u32 = 6;
 
 impl Dispatcher {
+    fn count_congested_nodes(&self, now: Duration) -> usize {
+        let is_congested = |node: &&NodeId| now < self.router.health(**node).congested_until;
+        self.router.ranking().iter().filter(is_congested).count()
+    }
+
+    /// Returns true if f+1 nodes are congested, so the client needs a connection to a further one.
+    pub(crate) fn is_congestion_suspected(&self, now: Duration) -> bool {
+        self.count_congested_nodes(now) >= self.router.weak_quorum
+    }
+
+    /// The further node then gets copies too. It is either fast, or its pong waits behind them as the others did.
+    pub(crate) fn is_congestion_unconfirmed(&self, now: Duration) -> bool {
+        self.count_congested_nodes(now) == self.router.weak_quorum
+    }
+
     pub(crate) fn check_congestion(&mut self, now: Duration) {
-        if self.resent.is_empty() {
+        let is_unconfirmed = self.is_congestion_unconfirmed(now);
+        if is_unconfirmed {
+            self.update_standby_count(now);
+            self.router.connect_standby_node(now);
+        }
+        let needs_reports = self.is_congestion_suspected(now) && !self.pending.is_empty();
+        if self.resent.is_empty() && !is_unconfirmed && !needs_reports {
             return;
         }
         for node in self.router.ranking().to_vec() {
@@ -29,10 +52,8 @@ impl Dispatcher {
             if health.connection == ConnectionState::Open
                 && !health.is_unavailable(now)
                 && !health.pings.is_check_outstanding
-                && now
-                    >= health
-                        .congested_until
-                        .max(health.checked_at + CHECK_INTERVAL)
+                && now + RENEWAL_MARGIN >= health.congested_until
+                && now >= health.checked_at + CHECK_INTERVAL
             {
                 health.checked_at = now;
                 health.pings.is_check_outstanding = true;
@@ -47,23 +68,22 @@ impl Dispatcher {
             && now > health.checked_at + self.config.resend_delay / 2;
         if is_reported || is_late {
             health.congested_until = now + CONGESTION_LIFETIME;
+            self.check_congestion(now);
         }
     }
 
-    /// Returns the resend delay if the recent latency explains that the configured one is too short.
+    /// Returns the resend delay if the cluster or the bank's link is congested.
     pub(crate) fn find_congested_resend_delay(&self, now: Duration) -> Option<Duration> {
         let limit = self.config.resend_delay;
-        let is_congested = |node: &&NodeId| now < self.router.health(**node).congested_until;
-        let congested_count = self.router.ranking().iter().filter(is_congested).count();
         let min_delay = if self.router.is_overloaded(now) {
             limit * 2
-        } else if congested_count >= self.router.weak_quorum {
-            Duration::ZERO
+        } else if self.count_congested_nodes(now) > self.router.weak_quorum {
+            limit
         } else {
             return None;
         };
-        let latency = (self.monitor.get_median_latency()).unwrap_or(self.last_latency);
-        let delay = (latency * 3 / 2).clamp(min_delay, limit * MAX_DELAY_FACTOR);
-        (delay > limit).then_some(delay)
+        let latencies = self.monitor.carrier_latencies.iter();
+        let latency = latencies.max().copied().unwrap_or_default();
+        Some((latency * 3 / 2).clamp(min_delay, limit * MAX_DELAY_FACTOR))
     }
 }

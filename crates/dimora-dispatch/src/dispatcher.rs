@@ -10,6 +10,7 @@ use std::time::Duration;
 use dimora_types::{Committee, Digest, NodeId, Receipt, SignedRequest};
 use smallvec::{SmallVec, smallvec};
 
+use crate::backlog::BacklogTrend;
 use crate::config::DispatchConfig;
 use crate::effect::{CallId, Effect};
 use crate::error::DispatchError;
@@ -37,6 +38,7 @@ pub struct Dispatcher {
     pub(crate) pending: BTreeMap<u64, PendingRequest>,
     pub(crate) sequences: foldhash::HashMap<Digest, u64>,
     pub(crate) parked: ParkedRequests,
+    pub(crate) backlog_trend: BacklogTrend,
     pub(crate) failed_requests: FailedRequests,
     /// The overdue requests that are being resent.
     pub(crate) resent: Vec<u64>,
@@ -72,6 +74,7 @@ impl Dispatcher {
             pending: BTreeMap::new(),
             sequences: foldhash::HashMap::default(),
             parked: ParkedRequests::default(),
+            backlog_trend: BacklogTrend::default(),
             failed_requests: FailedRequests::default(),
             resent: Vec::new(),
             is_next_sample_newest: false,
@@ -150,6 +153,7 @@ impl Dispatcher {
         let earlier_attempt = self.failed_requests.take_attempt(&request.digest());
         if earlier_attempt.is_none() {
             self.rate_meter.record_request(request.encoded_len(), now);
+            (self.backlog_trend).record_request(!self.parked.is_empty(), now);
         }
         let pending = PendingRequest {
             earlier_attempt,

@@ -68,6 +68,10 @@ impl Dispatcher {
             }
             return;
         };
+        if self.monitor.carrier_latencies.len() == SAMPLE_COUNT {
+            self.monitor.carrier_latencies.pop_front();
+        }
+        (self.monitor.carrier_latencies).push_back(now.saturating_sub(carrier.sent_at));
         // The carrier may be about to get a backlog, before it has delivered a receipt itself.
         self.router.health_mut(lane).record_progress(now);
         self.router.health_mut(lane).ordered_at = now;

@@ -10,6 +10,7 @@ use dimora_types::Refusal;
 
 use crate::error::NodeFailure;
 use crate::pings::Pings;
+use crate::send_window::SendWindow;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_millis(1500);
@@ -49,6 +50,9 @@ pub(crate) struct NodeHealth {
     pub is_key_proved: bool,
     pub is_ping_outstanding: bool,
     pub pings: Pings,
+    pub send_window: SendWindow,
+    /// Set while the node holds a barrier that it will return once it can order requests again.
+    pub is_awaiting_availability: bool,
     /// See `congestion.rs`.
     pub checked_at: Duration,
     pub congested_until: Duration,
@@ -84,6 +88,8 @@ impl NodeHealth {
             is_key_proved: false,
             is_ping_outstanding: false,
             pings: Pings::default(),
+            send_window: SendWindow::default(),
+            is_awaiting_availability: false,
             checked_at: Duration::ZERO,
             congested_until: Duration::ZERO,
             demoted_until: Duration::ZERO,
@@ -144,6 +150,13 @@ impl NodeHealth {
             .is_some_and(|(failure, time)| *failure == overloaded && now < *time + REFUSAL_LIFETIME)
     }
 
+    /// Returns true if the node refuses or queues the bank's requests, or an earlier refusal limits them.
+    pub fn is_limiting(&self, now: Duration) -> bool {
+        self.is_overloaded(now)
+            || self.send_window.is_queueing(now)
+            || (now < self.overloaded_until && self.outstanding_count >= self.window)
+    }
+
     pub fn reports_no_quorum(&self, now: Duration) -> bool {
         self.is_pushing_back() && self.is_unavailable(now)
     }
@@ -192,6 +205,17 @@ impl NodeHealth {
     pub fn record_message(&mut self, now: Duration) {
         self.silent_since = now;
         self.is_ping_outstanding = false;
+    }
+
+    pub fn record_barrier(&mut self, offset: u64, now: Duration) {
+        self.record_message(now);
+        // The node admits requests again, and the send window measures how many.
+        if self.send_window.record_barrier(offset, now) && !self.is_blocked(now) {
+            self.window = usize::MAX;
+        }
+        if std::mem::take(&mut self.is_awaiting_availability) {
+            self.record_progress(now);
+        }
     }
 
     /// `jitter` scales the back-off, so that clients that failed together do not retry together.
@@ -246,6 +270,8 @@ impl NodeHealth {
 
     pub fn record_connection(&mut self, now: Duration) {
         self.connection = ConnectionState::Open;
+        // The last step of the handshake has just taken one round trip.
+        (self.send_window).record_connection(now.saturating_sub(self.silent_since));
         self.record_message(now);
         if matches!(
             self.failure,

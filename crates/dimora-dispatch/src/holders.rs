@@ -32,9 +32,10 @@ impl Dispatcher {
                 avoided.insert(node);
             }
         }
+        let needs_window = pending.needs_send_window();
         let node = shared_node
-            .or_else(|| self.router.select_node(avoided, now))
-            .or_else(|| self.router.select_node(excluded, now));
+            .or_else(|| self.router.select_node(avoided, needs_window, now))
+            .or_else(|| self.router.select_node(excluded, needs_window, now));
         let Some(node) = node else {
             return false;
         };
@@ -45,15 +46,20 @@ impl Dispatcher {
         if pending.holders.is_empty() {
             pending.held_since += now.saturating_sub(pending.parked_at);
         }
-        pending.holders.push(Holder { node, sent_at: now });
         let (request, byte_count) = (pending.request.clone(), pending.request.encoded_len());
+        let is_large = byte_count > LARGE_REQUEST_BYTES;
+        let send_window = &mut self.router.health_mut(node).send_window;
+        pending.holders.push(Holder {
+            node,
+            sent_at: now,
+            end_offset: send_window.record_request(if is_large { 0 } else { byte_count }),
+        });
         let mut upload = Upload {
             sequence,
             is_copy: pending.holders.len() > 1,
             sent_at: now,
             byte_count: None,
         };
-        let is_large = byte_count > LARGE_REQUEST_BYTES;
         if is_large && self.router.health(node).pings.is_empty() {
             self.router.connect(node, now);
             self.router.send_ping(node, Some(upload), now);
@@ -64,6 +70,7 @@ impl Dispatcher {
             upload.byte_count = Some(byte_count);
             self.router.send_ping(node, Some(upload), now);
         }
+        self.router.send_due_barrier(node, now);
         true
     }
 

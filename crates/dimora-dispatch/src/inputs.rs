@@ -7,13 +7,21 @@ use dimora_types::{Digest, NodeId, Receipt, Refusal};
 use crate::dispatcher::Dispatcher;
 use crate::error::{DispatchError, NodeFailure, find_most_common};
 use crate::health::ConnectionState;
+use crate::uploads::LARGE_REQUEST_BYTES;
 
 impl Dispatcher {
     pub fn handle_connected(&mut self, node: NodeId, now: Duration) {
         self.router.health_mut(node).record_connection(now);
         self.statistics.connection_count += 1;
+        self.router.send_due_barrier(node, now);
+        self.check_congestion(now);
         self.send_probe(now);
         self.send_parked(now);
+    }
+
+    /// Precedes [`Self::handle_connected`] if the connection's wire version has no barriers.
+    pub fn handle_version_without_barriers(&mut self, node: NodeId) {
+        self.router.health_mut(node).send_window.is_disabled = true;
     }
 
     /// Each round trip of a handshake has its own timeout.
@@ -71,7 +79,14 @@ impl Dispatcher {
             if let Some(pending) = sequence.and_then(|sequence| self.remove_request(sequence)) {
                 self.last_receipt_at = now;
                 self.last_latency = now.saturating_sub(pending.submitted_at);
-                self.router.health_mut(node).record_receipt(now);
+                self.backlog_trend.record_receipt(now);
+                let health = self.router.health_mut(node);
+                health.record_receipt(now);
+                if let [holder] = pending.holders[..]
+                    && holder.node == node
+                {
+                    health.send_window.record_receipt(holder.end_offset);
+                }
                 self.judge_holders(&pending, node, &receipt, now);
                 if let Some(sequence) = sample {
                     self.schedule_order_check(sequence, &pending, now);
@@ -109,6 +124,10 @@ impl Dispatcher {
             }
             if is_overload && let Some(pending) = self.pending.get_mut(&sequence) {
                 pending.unrefused_send_count -= 1;
+                let byte_count = pending.request.encoded_len();
+                if byte_count <= LARGE_REQUEST_BYTES {
+                    (self.router.health_mut(node).send_window).record_refusal(byte_count, now);
+                }
                 self.fail_overloaded_request(sequence, now);
             }
         } else if let Some(pending) = self.pending.get_mut(&sequence) {
@@ -126,6 +145,12 @@ impl Dispatcher {
     /// A node sends its updates before any answer, which on a slow link takes longer than it may be silent.
     pub fn handle_updates(&mut self, node: NodeId, now: Duration) {
         self.router.health_mut(node).record_message(now);
+    }
+
+    pub fn handle_barrier(&mut self, node: NodeId, offset: u64, now: Duration) {
+        self.router.health_mut(node).record_barrier(offset, now);
+        self.router.send_due_barrier(node, now);
+        self.send_parked(now);
     }
 
     pub fn handle_pong(&mut self, node: NodeId, refusal: Option<Refusal>, now: Duration) {

@@ -10,6 +10,7 @@
 //! The driver verifies each receipt before it passes it in, and passes in nothing from a connection
 //! after the [`Effect::Close`] of it.
 
+mod backlog;
 mod config;
 mod congestion;
 mod dispatcher;
@@ -32,6 +33,7 @@ mod resend;
 mod retries;
 mod router;
 mod scheduling_delay;
+mod send_window;
 mod spread;
 mod statistics;
 #[cfg(test)]

@@ -11,6 +11,8 @@ use crate::pending::Holder;
 #[derive(Default)]
 pub(crate) struct EntryMonitor {
     pub latencies: VecDeque<Duration>,
+    /// From the sending to the node whose lane has carried the request, so without a censor's delay.
+    pub carrier_latencies: VecDeque<Duration>,
     pub missing_receipt: Option<MissingReceipt>,
     pub overtaking: Option<Overtaking>,
     pub probe: Option<Probe>,

@@ -107,7 +107,7 @@ impl Dispatcher {
     pub(crate) fn run_order_checks(&mut self, now: Duration) {
         while let Some(index) = self.order_checks.iter().position(|it| now >= it.deadline) {
             let check = self.order_checks.swap_remove(index);
-            let Holder { node, sent_at } = check.holder;
+            let Holder { node, sent_at, .. } = check.holder;
             let is_skipped = |pending: &PendingRequest| matches!(pending.holders[..], [it] if it.node == node && it.sent_at <= sent_at);
             if self
                 .pending

@@ -1,7 +1,8 @@
 //! Tells the caller of an overload promptly, instead of keeping its backlog until the timeout.
 //!
-//! A request fails once f+2 nodes have refused the bank as overloaded, and no node has had room for it
-//! within `overload_timeout`. So f hostile nodes and one overloaded correct node cannot cause it.
+//! A request fails if no node has had room for it within `overload_timeout`, while f+2 nodes refuse or
+//! queue the bank's requests. So f hostile nodes and one overloaded correct node cannot cause it. A backlog
+//! that is draining does not fail (see `backlog.rs`).
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -16,7 +17,10 @@ const RETRY_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Durat
 
 impl Dispatcher {
     pub(crate) fn fail_overloaded_requests(&mut self, now: Duration) {
-        if self.parked.is_empty() || !self.router.is_overloaded(now) {
+        if self.router.count_refusing_nodes(now) >= self.router.weak_quorum {
+            self.backlog_trend.record_refusals_of_weak_quorum(now);
+        }
+        if self.parked.is_empty() || !self.is_overload_lasting(now) {
             return;
         }
         let is_expired = |sequence: &u64| self.has_waited_out_overload(*sequence, now);
@@ -31,9 +35,15 @@ impl Dispatcher {
 
     /// Keeps a request that a node has just refused from going on through all the others.
     pub(crate) fn fail_overloaded_request(&mut self, sequence: u64, now: Duration) {
-        if self.has_waited_out_overload(sequence, now) && self.router.is_overloaded(now) {
+        if self.has_waited_out_overload(sequence, now) && self.is_overload_lasting(now) {
             self.fail_attempt(sequence, self.build_overload_error(), now);
         }
+    }
+
+    fn is_overload_lasting(&self, now: Duration) -> bool {
+        let is_excluded = self.parked.len() == self.pending.len()
+            && self.router.count_refusing_nodes(now) > self.router.weak_quorum;
+        is_excluded || (self.backlog_trend.is_growing(now) && self.router.is_overloaded(now))
     }
 
     fn has_waited_out_overload(&self, sequence: u64, now: Duration) -> bool {

@@ -9,12 +9,15 @@ use smallvec::SmallVec;
 use crate::effect::CallId;
 use crate::node_set::NodeSet;
 use crate::retries::EarlierAttempt;
+use crate::uploads::LARGE_REQUEST_BYTES;
 
 /// A node that a request was sent to, and from which the dispatcher awaits its receipt.
 #[derive(Clone, Copy)]
 pub(crate) struct Holder {
     pub node: NodeId,
     pub sent_at: Duration,
+    /// Where the request ends in the node's send window.
+    pub end_offset: usize,
 }
 
 pub(crate) struct PendingRequest {
@@ -45,6 +48,12 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
+    /// Returns true if the request needs room in a send window. Copies are few, and `uploads.rs` paces
+    /// large requests, which stay on one lane.
+    pub fn needs_send_window(&self) -> bool {
+        self.holders.is_empty() && self.request.encoded_len() <= LARGE_REQUEST_BYTES
+    }
+
     /// Returns true if the request may be in a lane, from this submission or an earlier one.
     pub fn may_be_ordered(&self) -> bool {
         self.unrefused_send_count > 0 || self.earlier_attempt.is_some_and(|it| it.may_be_ordered)

@@ -22,7 +22,7 @@ impl Dispatcher {
         self.last_tick_at = now;
         self.router.scheduling_delay.record_tick(lateness);
         self.monitor_uploads(now);
-        self.router.standby_count = self.router.weak_quorum - 1 + self.count_entry_nodes(now);
+        self.update_standby_count(now);
         for (node, cause) in self.router.check_connections(&self.config, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
@@ -40,6 +40,12 @@ impl Dispatcher {
         self.open_standby_connections(now);
         self.send_parked(now);
         self.fail_overloaded_requests(now);
+    }
+
+    pub(crate) fn update_standby_count(&mut self, now: Duration) {
+        let min_count = self.router.weak_quorum + usize::from(self.is_congestion_suspected(now));
+        let count = self.router.weak_quorum - 1 + self.count_entry_nodes(now);
+        self.router.standby_count = count.max(min_count);
     }
 
     /// Opens one per tick after a receipt, which shows that the nodes have time for handshakes.
@@ -171,7 +177,9 @@ impl Dispatcher {
             self.config.resend_delay / 2
         };
         let is_late = age >= self.first_resend_delay + spread_delay;
-        let holder_count = if is_late { self.router.weak_quorum } else { 2 };
+        let max_holder_count =
+            self.router.weak_quorum + usize::from(self.is_congestion_unconfirmed(now));
+        let holder_count = if is_late { max_holder_count } else { 2 };
         self.add_holders_while(sequence, now, |it| it.holders.len() < holder_count);
     }
 

@@ -14,9 +14,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::error::NodeError;
 
-/// The threads that votes and acks wait for. They do little work, and go first when
-/// the cores are full.
-const VOTE_THREAD_NAMES: [&str; 3] = ["core", "commit", "links"];
+/// These threads go first when the cores are full. Votes and acks wait for the first three, which do little
+/// work. A queue ahead of the last would delay all banks alike, whereas admission spares the small ones.
+const URGENT_THREAD_NAMES: [&str; 4] = ["core", "commit", "links", "banks"];
 
 #[derive(Default)]
 pub struct Threads {
@@ -40,7 +40,7 @@ impl Threads {
         let stop_guard = self.stop_signal.clone().drop_guard();
         let first_failure = self.first_failure.clone();
         let run = move || {
-            if !VOTE_THREAD_NAMES.contains(&name) {
+            if !URGENT_THREAD_NAMES.contains(&name) {
                 lower_thread_priority();
             }
             let _stop_guard = stop_guard;
@@ -69,6 +69,9 @@ impl Threads {
         let next_wake_at = Mutex::new(Instant::now());
         let runtime = Builder::new_current_thread()
             .enable_all()
+            // Other threads wake tasks through a queue that by default gets one turn in 31. Blocks and
+            // answers arrive that way, and would wait for many rounds of the busy sockets.
+            .global_queue_interval(2)
             .on_thread_park(move || {
                 let mut next_wake_at = next_wake_at.lock();
                 thread::park_timeout(next_wake_at.saturating_duration_since(Instant::now()));

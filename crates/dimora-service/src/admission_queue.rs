@@ -2,20 +2,21 @@
 //!
 //! While the window has room, a request passes at once. Otherwise the banks are served fairly by bytes, so
 //! a bank below its fair share does not stand behind another's backlog. Each bank keeps what it will be
-//! served within about 200 ms, and its newest requests beyond that are refused.
+//! served within about 200 ms, and its newest requests beyond that are refused. A client avoids that by
+//! its barriers, which pass through the queue behind its requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use dimora_consensus::WindowUsage;
-use dimora_types::{Refusal, ReplicaStatus};
+use dimora_types::{Refusal, ReplicaStatus, Submitter};
 
+use crate::effect::{Barrier, ConnectionId};
 use crate::environment::check_availability;
 use crate::fair_queue::FairQueue;
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
 use crate::submission::Submission;
-use crate::thread_window::ThreadWindow;
 
 /// The least time between two reductions of the banks' queues. A slow cluster takes its certification time.
 const MIN_PERIOD: Duration = Duration::from_millis(100);
@@ -31,13 +32,16 @@ pub enum Verdict {
     Verify(Submission),
     /// Pass it to [`handle_refusal`](crate::ServiceShard::handle_refusal).
     Refuse(Submission, Refusal),
+    /// Send a [`dimora_types::NodeMessage::Barrier`], after the refusals of the earlier verdicts.
+    ReturnBarrier(Barrier),
 }
 
 pub struct AdmissionQueue {
     waiting: FairQueue,
     refused: VecDeque<(Submission, Refusal)>,
+    /// While the node cannot order requests, the offset of each connection's last barrier.
+    held_barriers: Option<BTreeMap<ConnectionId, u64>>,
     window: WindowUsage,
-    thread_window: ThreadWindow,
     /// The bytes that have been released and have not reached the core.
     verifying_bytes: usize,
     period_started_at: Instant,
@@ -55,8 +59,8 @@ impl AdmissionQueue {
         Self {
             waiting: FairQueue::default(),
             refused: VecDeque::new(),
+            held_barriers: None,
             window: WindowUsage::default(),
-            thread_window: ThreadWindow::new(limits.thread_delay_ms.clone()),
             verifying_bytes: 0,
             period_started_at: now,
             previous_limit_bytes: 0,
@@ -78,6 +82,17 @@ impl AdmissionQueue {
         None
     }
 
+    /// Takes a barrier after the connection's earlier requests. `submitter` owns the connection's key.
+    pub fn handle_barrier(&mut self, submitter: Option<Submitter>, barrier: Barrier) {
+        self.waiting.push_barrier(submitter, barrier);
+    }
+
+    pub fn handle_close(&mut self, connection: ConnectionId) {
+        if let Some(held_barriers) = &mut self.held_barriers {
+            held_barriers.remove(&connection);
+        }
+    }
+
     /// Requests have been submitted to the core, or have an invalid signature. `byte_count` is the sum
     /// of their [`Submission::get_window_bytes`].
     pub fn handle_verified(&mut self, byte_count: usize) {
@@ -87,22 +102,21 @@ impl AdmissionQueue {
     /// Takes the core's window whenever that may have changed.
     pub fn handle_window(&mut self, window: WindowUsage) {
         self.window = window;
-        (self.thread_window).record_usage(window.used_bytes + self.verifying_bytes);
-    }
-
-    /// Takes the time that one of the threads that serve the banks has needed for a turn of each task.
-    pub fn handle_thread_delay(&mut self, delay: Duration) {
-        self.thread_window.record_delay(delay);
     }
 
     /// Takes each status of the core, which is also the timer. They must be at most 100 ms apart.
     pub fn handle_status(&mut self, status: &ReplicaStatus, now: Instant) {
         (self.certification_ms).set_usage(status.certification_delay_ms as usize);
-        self.window_bytes.set_usage(self.get_limit_bytes());
+        self.window_bytes.set_usage(self.window.limit_bytes);
         let period = MIN_PERIOD.max(Duration::from_millis(status.certification_baseline_ms));
         if let Err(refusal) = check_availability(status) {
             let submissions = self.waiting.take_all();
             self.refuse_submissions(submissions, &refusal);
+            self.held_barriers.get_or_insert_default();
+        } else if let Some(held_barriers) = self.held_barriers.take() {
+            for (connection, offset) in held_barriers {
+                self.handle_barrier(None, Barrier { connection, offset });
+            }
         } else if now >= self.period_started_at + period * 9 / 10 {
             self.finish_period(period, now);
         }
@@ -112,6 +126,12 @@ impl AdmissionQueue {
     pub fn poll_verdict(&mut self) -> Option<Verdict> {
         if let Some((submission, refusal)) = self.refused.pop_front() {
             return Some(Verdict::Refuse(submission, refusal));
+        }
+        while let Some(barrier) = self.waiting.pop_passed_barrier() {
+            match &mut self.held_barriers {
+                Some(held_barriers) => held_barriers.insert(barrier.connection, barrier.offset),
+                None => return Some(Verdict::ReturnBarrier(barrier)),
+            };
         }
         if self.window.is_lagging {
             let submission = self.waiting.pop_submission()?;
@@ -125,23 +145,16 @@ impl AdmissionQueue {
         Some(Verdict::Verify(submission))
     }
 
-    fn get_limit_bytes(&self) -> usize {
-        self.window
-            .limit_bytes
-            .min(self.thread_window.limit_bytes())
-    }
-
     /// A request of any size passes while the window is not full.
     fn has_room(&self) -> bool {
         let used_bytes = self.window.used_bytes + self.verifying_bytes;
-        used_bytes < self.get_limit_bytes() && !self.window.is_lagging
+        used_bytes < self.window.limit_bytes && !self.window.is_lagging
     }
 
     fn finish_period(&mut self, period: Duration, now: Instant) {
         // A window that is still opening will serve the queues faster than it has.
-        let is_opening = self.get_limit_bytes() > self.previous_limit_bytes * 3 / 2;
-        self.previous_limit_bytes = self.get_limit_bytes();
-        self.thread_window.finish_period();
+        let is_opening = self.window.limit_bytes > self.previous_limit_bytes * 3 / 2;
+        self.previous_limit_bytes = self.window.limit_bytes;
         self.period_started_at = now;
         let has_served = self.waiting.has_served();
         if has_served || self.waiting.is_empty() {

@@ -11,6 +11,13 @@ use crate::submission::Submission;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// A [`dimora_types::ClientMessage::Barrier`] that a connection has sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Barrier {
+    pub connection: ConnectionId,
+    pub offset: u64,
+}
+
 /// An effect for a connection that has closed is dropped.
 pub enum Effect {
     /// Pass it to [`handle_submission`](crate::AdmissionQueue::handle_submission).

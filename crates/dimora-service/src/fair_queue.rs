@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use dimora_types::Submitter;
 use foldhash::HashMap;
 
+use crate::effect::Barrier;
 use crate::submission::Submission;
 
 /// A member's usage loses this fraction per period.
@@ -17,9 +18,18 @@ const MAX_SIZE_PENALTY_BYTES: usize = 1024;
 /// A member that is not served in this many periods of an overload has all of its requests refused.
 const MAX_UNSERVED_PERIOD_COUNT: u32 = 4;
 
+/// A member keeps the requests that it is served in this many periods.
+const KEPT_PERIOD_COUNT: usize = 2;
+
+/// A further barrier of a member is returned at once. A client has a few per connection.
+const MAX_BARRIER_COUNT: usize = 256;
+
 #[derive(Default)]
 struct MemberQueue {
     submissions: VecDeque<Submission>,
+    /// Each waits until `total_served_count` has reached its number.
+    barriers: VecDeque<(usize, Barrier)>,
+    total_served_count: usize,
     usage_bytes: usize,
     /// The requests that have waited since the previous period.
     old_count: usize,
@@ -37,6 +47,8 @@ pub struct FairQueue {
     turn_count: u64,
     byte_count: usize,
     has_served: bool,
+    /// The barriers whose requests have left the queue.
+    passed_barriers: VecDeque<Barrier>,
 }
 
 impl FairQueue {
@@ -63,9 +75,28 @@ impl FairQueue {
         }
     }
 
+    /// Puts `barrier` behind the requests of `submitter`.
+    pub fn push_barrier(&mut self, submitter: Option<Submitter>, barrier: Barrier) {
+        match submitter.and_then(|it| self.members.get_mut(&it)) {
+            Some(member)
+                if !member.submissions.is_empty() && member.barriers.len() < MAX_BARRIER_COUNT =>
+            {
+                let served_count = member.total_served_count + member.submissions.len();
+                member.barriers.push_back((served_count, barrier));
+            }
+            _ => self.passed_barriers.push_back(barrier),
+        }
+    }
+
+    pub fn pop_passed_barrier(&mut self) -> Option<Barrier> {
+        self.passed_barriers.pop_front()
+    }
+
     pub fn pop_submission(&mut self) -> Option<Submission> {
         let (_, submitter) = self.schedule.pop_first()?;
-        let submission = self.members.get_mut(&submitter)?.pop_submission()?;
+        let member = self.members.get_mut(&submitter)?;
+        let submission = member.pop_submission()?;
+        member.pass_barriers(&mut self.passed_barriers);
         self.schedule_member(submitter);
         self.byte_count -= submission.request.encoded_len();
         self.has_served = true;
@@ -73,7 +104,7 @@ impl FairQueue {
     }
 
     /// Starts a new period. If `is_overloaded`, a member with a request that has waited for the whole
-    /// period keeps as many as it was served in it. Returns the newer ones, each member's oldest first.
+    /// period keeps twice as many as it was served in it. Returns the newer ones, each member's oldest first.
     pub fn finish_period(&mut self, is_overloaded: bool) -> Vec<Submission> {
         self.has_served = false;
         self.members.retain(|_, member| {
@@ -87,6 +118,7 @@ impl FairQueue {
         for submitter in std::mem::take(&mut self.schedule).into_values() {
             if let Some(member) = self.members.get_mut(&submitter) {
                 member.finish_period(is_overloaded, &mut excess);
+                member.pass_barriers(&mut self.passed_barriers);
             }
             self.schedule_member(submitter);
         }
@@ -96,9 +128,14 @@ impl FairQueue {
 
     pub fn take_all(&mut self) -> Vec<Submission> {
         let mut queue = std::mem::take(self);
+        self.passed_barriers = queue.passed_barriers;
+        let mut submissions = Vec::new();
         let submitters = queue.schedule.values();
-        let members = submitters.filter_map(|submitter| queue.members.remove(submitter));
-        members.flat_map(|member| member.submissions).collect()
+        for member in submitters.filter_map(|submitter| queue.members.remove(submitter)) {
+            submissions.extend(member.submissions);
+            (self.passed_barriers).extend(member.barriers.into_iter().map(|(_, it)| it));
+        }
+        submissions
     }
 
     /// Does nothing if the member has no request.
@@ -121,16 +158,29 @@ impl MemberQueue {
         self.usage_bytes += submission.get_window_bytes();
         self.old_count = self.old_count.saturating_sub(1);
         self.served_count += 1;
+        self.total_served_count += 1;
         self.unserved_period_count = 0;
         Some(submission)
+    }
+
+    fn pass_barriers(&mut self, passed_barriers: &mut VecDeque<Barrier>) {
+        while let Some((_, barrier)) =
+            (self.barriers).pop_front_if(|(count, _)| *count <= self.total_served_count)
+        {
+            passed_barriers.push_back(barrier);
+        }
     }
 
     fn finish_period(&mut self, is_overloaded: bool, excess: &mut Vec<Submission>) {
         if is_overloaded && self.old_count > 0 {
             self.unserved_period_count += u32::from(self.served_count == 0);
             let min_count = usize::from(self.unserved_period_count < MAX_UNSERVED_PERIOD_COUNT);
-            let kept_count = self.served_count.max(min_count).min(self.submissions.len());
+            let max_count = (KEPT_PERIOD_COUNT * self.served_count).max(min_count);
+            let kept_count = max_count.min(self.submissions.len());
             excess.extend(self.submissions.drain(kept_count..));
+            for (served_count, _) in &mut self.barriers {
+                *served_count = (self.total_served_count + kept_count).min(*served_count);
+            }
             self.unserved_period_count %= MAX_UNSERVED_PERIOD_COUNT;
         }
         self.old_count = self.submissions.len();

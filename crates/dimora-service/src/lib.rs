@@ -37,14 +37,13 @@ mod shard_id;
 mod submission;
 #[cfg(test)]
 mod tests;
-mod thread_window;
 mod token_bucket;
 mod traffic;
 mod turn;
 
 pub use admission_queue::{AdmissionQueue, Verdict};
 pub use block_matcher::{BlockMatcher, FinishedBlock};
-pub use effect::{ConnectionId, Effect};
+pub use effect::{Barrier, ConnectionId, Effect};
 pub use environment::{Environment, KeyChecks, check_availability};
 pub use limit::Limit;
 pub use limits::{BankLimits, QueueDelays, ServiceLimits};

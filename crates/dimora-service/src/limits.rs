@@ -1,6 +1,7 @@
 //! The service's named limits.
 
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::time::Duration;
 
 use dimora_types::Refusal;
 use serde::{Deserialize, Serialize};
@@ -147,6 +148,15 @@ impl ServiceLimits {
             ),
             recent_outcomes: create_scaled("recent_outcomes", MAX_RECENT_OUTCOME_COUNT),
             queue_delays,
+        }
+    }
+
+    /// Takes the time that a thread that serves banks has needed for a turn of each task.
+    pub fn record_thread_delay(&self, delay: Duration) {
+        let delay_ms = delay.as_millis() as usize;
+        self.thread_delay_ms.set_usage(delay_ms);
+        if delay_ms > self.thread_delay_ms.capacity() {
+            self.thread_delay_ms.record_hit();
         }
     }
 

@@ -1,7 +1,7 @@
 //! Notices when a thread cannot keep up with the connections that it reads in turn.
 //!
-//! Unread requests wait in the sockets, where no other limit sees them. Without a refusal their banks
-//! would go on sending, until each request is read only after its timeout.
+//! Unread requests wait in the sockets, where no other limit sees them. A client without barriers
+//! would go on sending unless it is refused, until each request is read only after its timeout.
 
 use std::time::{Duration, Instant};
 
@@ -11,8 +11,9 @@ use crate::limits::ServiceLimits;
 /// The charged bytes after which the thread's other connections get a turn.
 const TURN_BYTES: usize = 8 << 10;
 
-/// The same while the connection is behind. Its requests are refused, which is cheap and must be prompt.
-const REFUSING_TURN_BYTES: usize = 64 << 10;
+/// The same for a connection that is to be drained. If it is behind, its requests are refused, which is cheap
+/// and must be prompt. If it sends barriers, it has at most a window, which the admission queue serves fairly.
+const DRAINING_TURN_BYTES: usize = 128 << 10;
 
 /// One turn counts for at most this long, since it may have been a pause of the process.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(150);
@@ -21,6 +22,7 @@ pub struct TurnMonitor {
     /// For how long the connection has had unread requests without a break.
     backlog_duration: Duration,
     last_turn_at: Option<Instant>,
+    has_barriers: bool,
     delay_ms: Limit,
 }
 
@@ -29,6 +31,7 @@ impl TurnMonitor {
         Self {
             backlog_duration: Duration::ZERO,
             last_turn_at: None,
+            has_barriers: false,
             delay_ms: limits.turn_delay_ms.clone(),
         }
     }
@@ -51,9 +54,15 @@ impl TurnMonitor {
         self.last_turn_at = None;
     }
 
+    /// A client that sends barriers keeps its unread requests few, however long it has some.
+    pub fn handle_barrier(&mut self) {
+        self.has_barriers = true;
+        self.handle_idle();
+    }
+
     pub fn get_turn_bytes(&self) -> usize {
-        if self.is_behind() {
-            REFUSING_TURN_BYTES
+        if self.has_barriers || self.is_behind() {
+            DRAINING_TURN_BYTES
         } else {
             TURN_BYTES
         }

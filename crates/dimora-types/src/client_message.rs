@@ -29,6 +29,8 @@ use crate::status::ReplicaStatus;
 
 /// The limit on one encoded [`ClientMessage`] or [`NodeMessage`].
 pub const MAX_CLIENT_MESSAGE_BYTES: usize = 2 << 20;
+/// The first wire version with [`ClientMessage::Barrier`].
+pub const BARRIER_VERSION: u16 = 3;
 /// The limit on the proofs in one [`NodeMessage::Receipts`].
 pub const MAX_PROOF_COUNT: usize = 1024;
 /// The limit on the entries in one [`Answer::History`].
@@ -54,6 +56,9 @@ pub enum ClientMessage {
     /// Asks for the cluster file's later updates, now and whenever there are more. The node sends
     /// those that it has before any other message.
     FollowUpdates { after_sequence: u64 },
+    /// Asks the node to return `offset` once the connection's earlier requests have been admitted or
+    /// refused, and it could admit more. It needs [`BARRIER_VERSION`].
+    Barrier { offset: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -152,6 +157,8 @@ pub enum NodeMessage {
     Updates(
         #[borsh(deserialize_with = "decode_list::<MAX_PAGE_UPDATE_COUNT, _>")] Vec<ClusterUpdate>,
     ),
+    /// The answer to a [`ClientMessage::Barrier`], and to the connection's earlier ones.
+    Barrier { offset: u64 },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

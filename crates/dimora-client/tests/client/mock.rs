@@ -472,6 +472,7 @@ impl MockCluster {
                         updates => NodeMessage::Updates(updates),
                     }
                 }
+                ClientMessage::Barrier { offset } => NodeMessage::Barrier { offset },
                 _ => NodeMessage::Pong { refusal: None },
             };
             connection.writer.write_message(&response).await?;

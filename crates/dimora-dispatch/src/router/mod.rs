@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use dimora_types::{ClientMessage, Committee, NodeId};
+use dimora_types::{ClientMessage, Committee, NodeId, Refusal};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -99,17 +99,29 @@ impl Router {
     ///
     /// An open connection is preferred, while one to a better node is opened in the background.
     /// The search ends one node after f+1 have pushed back: f hostile nodes and one overloaded
-    /// correct node must not exclude a bank.
-    pub fn select_node(&mut self, excluded: NodeSet, now: Duration) -> Option<NodeId> {
+    /// correct node must not exclude a bank. If `needs_window`, a full send window counts as that,
+    /// unless it is still opening: then the request waits for it, so that a burst stays on one lane.
+    pub fn select_node(
+        &mut self,
+        excluded: NodeSet,
+        needs_window: bool,
+        now: Duration,
+    ) -> Option<NodeId> {
         let token_count = self.count_tokens(now);
         let (mut open, mut unopened) = (None, None::<NodeId>);
         let mut push_back_count = 0;
         for &node in &self.ranking {
             let health = self.health(node);
-            if excluded.contains(node) || !health.has_capacity(now) {
-                push_back_count += usize::from(health.is_pushing_back());
+            let is_full = needs_window && !health.send_window.has_room(now);
+            let is_queueing = is_full && health.send_window.is_queueing(now);
+            if excluded.contains(node) || !health.has_capacity(now) || is_queueing {
+                push_back_count += usize::from(is_queueing || health.is_pushing_back());
                 if push_back_count > self.weak_quorum {
                     break;
+                }
+            } else if is_full {
+                if health.connection == ConnectionState::Open {
+                    return None;
                 }
             } else if health.connection == ConnectionState::Open {
                 open = Some(node);
@@ -172,6 +184,16 @@ impl Router {
             .push_back(Effect::Send(node, ClientMessage::Ping));
     }
 
+    pub fn send_due_barrier(&mut self, node: NodeId, now: Duration) {
+        let health = self.health_mut(node);
+        if health.connection == ConnectionState::Open
+            && let Some(offset) = health.send_window.poll_barrier(now)
+        {
+            let barrier = ClientMessage::Barrier { offset };
+            self.effects.push_back(Effect::Send(node, barrier));
+        }
+    }
+
     pub fn release(&mut self, node: NodeId) {
         self.health_mut(node).outstanding_count -= 1;
     }
@@ -181,13 +203,33 @@ impl Router {
         health.connection = ConnectionState::Closed;
         health.is_ping_outstanding = false;
         health.pings = Pings::default();
+        health.is_awaiting_availability = false;
+        health.send_window.is_disabled = false;
+        health.send_window.forget_requests();
         self.effects.push_back(Effect::Close(node));
     }
 
     pub fn record_failure(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
+        if let NodeFailure::Refused(Refusal::NoQuorum { .. } | Refusal::NotReady) = failure {
+            self.await_availability(node);
+        }
         let jitter = self.rng.random_range(0.7..1.3);
         self.health_mut(node).record_failure(failure, jitter, now);
         self.health_mut(node).was_client_late = self.scheduling_delay.is_excessive();
+    }
+
+    /// The end of an outage then reaches the client at once, and not only after its back-off.
+    fn await_availability(&mut self, node: NodeId) {
+        let health = self.health_mut(node);
+        let offset = health.send_window.forget_requests();
+        if health.connection == ConnectionState::Open
+            && !health.send_window.is_disabled
+            && !health.is_awaiting_availability
+        {
+            health.is_awaiting_availability = true;
+            let barrier = ClientMessage::Barrier { offset };
+            self.effects.push_back(Effect::Send(node, barrier));
+        }
     }
 
     /// Returns true if `node` was ranked before `other` at first.

@@ -20,11 +20,16 @@ impl Router {
         NodeFailures(failures.collect())
     }
 
-    /// Returns true if f+2 nodes have recently refused the bank as overloaded, which is as many as
-    /// [`Self::select_node`] tries.
+    /// Returns true if f+2 nodes have recently refused the bank as overloaded or queued its requests, which
+    /// is as many as [`Self::select_node`] tries.
     pub fn is_overloaded(&self, now: Duration) -> bool {
-        let nodes = self.nodes.iter().filter(|it| it.is_overloaded(now));
+        let nodes = self.nodes.iter().filter(|it| it.is_limiting(now));
         nodes.count() > self.weak_quorum
+    }
+
+    /// Returns the number of nodes that have recently refused the bank as overloaded.
+    pub fn count_refusing_nodes(&self, now: Duration) -> usize {
+        self.nodes.iter().filter(|it| it.is_overloaded(now)).count()
     }
 
     /// Returns true if f+1 nodes have been found down, not ready or without a quorum since

@@ -24,9 +24,8 @@ fn run_requests(model: &mut Model, duration_ms: u64, interval_ms: u64) -> usize 
     model.count_receipts()
 }
 
-/// The copies delay the requests, which makes those overdue too.
+/// The copies must not delay the requests so much that those become overdue too.
 #[test]
-#[should_panic(expected = "the copies keep the machine busy")]
 fn half_used_machine_recovers_from_a_short_stall_of_31_nodes() {
     let mut model = create_busy_model(31);
     run_requests(&mut model, 20_000, 60);
@@ -42,9 +41,8 @@ fn half_used_machine_recovers_from_a_short_stall_of_31_nodes() {
     );
 }
 
-/// The bank offers three times what its machine can send. No node refuses, so no window holds it back.
+/// The bank offers three times what its machine can send. No node refuses, so only late barriers hold it back.
 #[test]
-#[should_panic(expected = "the machine sends mostly in vain")]
 fn overloaded_machine_settles_half_of_what_it_can_send() {
     let mut model = create_busy_model(13);
     let receipt_count = run_requests(&mut model, 80_000, 10);

@@ -7,6 +7,7 @@ mod model;
 mod outages;
 mod overload;
 mod retries;
+mod send_window;
 mod uploads;
 
 use std::time::Duration;

@@ -46,12 +46,15 @@ pub enum Mode {
     StallingUploads,
     /// Holds this many requests, and refuses the others as overloaded.
     Limited(usize),
+    /// Admits this many requests per step of 10 ms. Unless that is 0, it refuses a queue beyond 300 ms.
+    Admitting(usize),
 }
 
 enum Message {
     Handshake,
     Submit(Digest),
     Ping,
+    Barrier(u64),
 }
 
 pub struct Model {
@@ -185,7 +188,12 @@ impl Model {
     fn step_uplink(&mut self) {
         let step_bytes = self.uplink_bytes_per_s.unwrap_or(0) * STEP.as_millis() as usize / 1000;
         let busy_count = self.uploads.iter().filter(|it| !it.is_empty()).count();
-        for (uploads, inbox) in self.uploads.iter_mut().zip(&mut self.inboxes) {
+        let connections = self.uploads.iter_mut().zip(&mut self.inboxes);
+        for ((uploads, inbox), mode) in connections.zip(&self.modes) {
+            if let Mode::Admitting(request_count) = mode {
+                let requests = uploads.iter_mut().filter(|it| it.0 > 0);
+                requests.take(*request_count).for_each(|it| it.0 = 0);
+            }
             if let Some((byte_count, _)) = uploads.front_mut() {
                 *byte_count = byte_count.saturating_sub(step_bytes / busy_count);
             }
@@ -215,8 +223,25 @@ impl Model {
                 .for_each(|(received_at, _)| *received_at = now);
             dispatcher.handle_connected(node, now);
         } else if !is_handshaking && !matches!(mode, Mode::Paused | Mode::DisconnectingLate) {
+            if let Mode::Admitting(request_count @ 1..) = mode {
+                let mut free_count = 30 * request_count;
+                self.uploads[node.index()].retain(|(_, message)| match message {
+                    Message::Submit(digest) if free_count == 0 => {
+                        dispatcher.handle_refusal(node, *digest, Refusal::Overloaded, now);
+                        false
+                    }
+                    _ => {
+                        free_count -= usize::from(matches!(message, Message::Submit(_)));
+                        true
+                    }
+                });
+            }
             if let Mode::Limited(limit) = mode {
-                for (_, message) in inbox.split_off(limit.min(inbox.len())) {
+                let is_barrier = |(_, it): &mut (_, Message)| matches!(it, Message::Barrier(_));
+                let barriers: Vec<_> = inbox.extract_if(.., is_barrier).collect();
+                let excess = inbox.split_off(limit.min(inbox.len()));
+                inbox.extend(barriers);
+                for (_, message) in excess {
                     match message {
                         Message::Submit(digest) => {
                             dispatcher.handle_refusal(node, digest, Refusal::Overloaded, now);
@@ -271,6 +296,14 @@ impl Model {
                     dispatcher.handle_receipts(node, vec![build_receipt(*digest, *lane)], now);
                     false
                 }
+                (
+                    Message::Barrier(_),
+                    Mode::Refusing(Refusal::NoQuorum { .. } | Refusal::NotReady),
+                ) => true,
+                (Message::Barrier(offset), _) => {
+                    dispatcher.handle_barrier(node, *offset, now);
+                    false
+                }
                 (_, Mode::Refusing(refusal @ (Refusal::NoQuorum { .. } | Refusal::NotReady))) => {
                     dispatcher.handle_pong(node, Some(refusal.clone()), now);
                     false
@@ -301,10 +334,12 @@ impl Model {
                         ClientMessage::Submit { request, .. } => {
                             (request.encoded_len(), Message::Submit(request.digest()))
                         }
+                        ClientMessage::Barrier { offset } => (0, Message::Barrier(offset)),
                         _ => (0, Message::Ping),
                     };
                     self.submit_count += usize::from(matches!(message, Message::Submit(_)));
-                    if self.uplink_bytes_per_s.is_some() {
+                    let is_queued = matches!(self.modes[node.index()], Mode::Admitting(_));
+                    if is_queued || self.uplink_bytes_per_s.is_some() {
                         self.uploads[node.index()].push_back((byte_count, message));
                         continue;
                     }

@@ -50,7 +50,7 @@ fn count_copies(node_count: u8) -> usize {
 }
 
 #[test]
-fn slow_cluster_gets_no_copies_once_f_plus_1_nodes_report_congestion() {
-    assert_eq!(count_copies(5), 0);
-    assert!(count_copies(4) >= 40);
+fn slow_cluster_gets_no_copies_once_f_plus_2_nodes_report_congestion() {
+    assert_eq!(count_copies(6), 0);
+    assert!(count_copies(5) >= 40);
 }

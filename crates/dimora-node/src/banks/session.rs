@@ -9,9 +9,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_service::{ConnectionId, Origin, TokenBucket};
+use dimora_service::{Barrier, ConnectionId, Origin, TokenBucket};
 use dimora_transport::{Connection, FrameWriter, Incoming, TransportError};
-use dimora_types::{ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, decode};
+use dimora_types::{
+    ClientMessage, MAX_CLIENT_MESSAGE_BYTES, NodeMessage, PublicKey, Refusal, decode,
+};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -38,6 +40,10 @@ const MAX_MESSAGE_UPDATE_COUNT: usize = 16;
 
 /// A message is charged as at least this size, so that the byte rate also bounds their number.
 const MIN_CHARGED_BYTES: usize = 512;
+
+/// The further charge for a request that is refused as overloaded, so that a bank that ignores the refusals
+/// is read at about 8,000 requests per second on a small machine.
+const OVERLOAD_REFUSAL_BYTES: usize = 8 << 10;
 
 /// An answer is charged for its bytes beyond this, which a status does not reach.
 const MAX_FREE_ANSWER_BYTES: usize = 8 << 10;
@@ -88,6 +94,8 @@ struct Session<'a> {
     writer: FrameWriter,
     buffers: BufferAccount,
     turn: Turn,
+    /// For the refusals that have not been charged yet.
+    refusal_bytes: usize,
     /// The wire version of the connection.
     version: u16,
     /// Only for an unregistered key.
@@ -140,6 +148,7 @@ pub async fn run(
         buffers,
         version,
         turn: Turn::new(&service.shards.limits),
+        refusal_bytes: 0,
         own_allowance: (!is_registered).then(|| {
             TokenBucket::new(
                 ANONYMOUS_MESSAGES_PER_S,
@@ -165,7 +174,8 @@ pub async fn run(
             Some(response) = responses.recv() => session.queue_paced_response(response).await,
             first_message = session.turn.monitor_read(read_message(&mut reader, resume_at)) => {
                 byte_count = session.handle_messages(first_message, &mut reader).await?;
-                resume_at = session.charge_bytes(byte_count);
+                let refusal_bytes = std::mem::take(&mut session.refusal_bytes);
+                resume_at = session.charge_bytes(byte_count + refusal_bytes);
             }
             () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
         }
@@ -338,6 +348,13 @@ impl Session<'_> {
                 self.update_sequence.get_or_insert(after_sequence);
                 return 0;
             }
+            ClientMessage::Barrier { offset } => {
+                self.turn.record_barrier();
+                let submitter = context.directory.read().identify(&self.key);
+                let connection = self.connection;
+                (self.service.shards).queue_barrier(submitter, Barrier { connection, offset });
+                return 0;
+            }
             ClientMessage::Ping => {
                 let congestion = self.service.shards.limits.check_receipt_delay();
                 let congestion = congestion.filter(|_| self.version >= CONGESTED_PONG_VERSION);
@@ -379,6 +396,10 @@ impl Session<'_> {
     }
 
     fn queue_response(&mut self, response: NodeMessage) {
+        if matches!(&response, NodeMessage::Refusal { refusal, .. } if *refusal == Refusal::Overloaded)
+        {
+            self.refusal_bytes += OVERLOAD_REFUSAL_BYTES;
+        }
         if let Some(response) = (self.service.response_filter)(response) {
             self.writer.queue_message(&response);
         }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use dimora_consensus::{WindowUsage, compute_window_bytes};
 use dimora_service::{
-    AdmissionQueue, ConnectionId, Effect, Environment, FinishedBlock, KeyChecks, Origin,
+    AdmissionQueue, Barrier, ConnectionId, Effect, Environment, FinishedBlock, KeyChecks, Origin,
     ServiceLimits, ServiceShard, ShardId, Submission, Verdict,
 };
 use dimora_types::{Directory, NodeMessage, Refusal, SignedRequest, Submitter};
@@ -122,6 +122,11 @@ impl Shards {
         result
     }
 
+    /// The answer arrives in the connection's outbox.
+    pub(super) fn queue_barrier(&self, submitter: Option<Submitter>, barrier: Barrier) {
+        self.drive_queue(|queue| queue.handle_barrier(submitter, barrier));
+    }
+
     pub fn is_pending(&self, request: &SignedRequest) -> bool {
         let shard = &self.shards[self.find_shard(request.submitter())];
         shard.lock().is_pending(request)
@@ -192,7 +197,7 @@ impl Shards {
             tokio::time::sleep(THREAD_SAMPLE_INTERVAL).await;
             let yielded_at = Instant::now();
             tokio::task::yield_now().await;
-            (self.admission_queue.lock()).handle_thread_delay(yielded_at.elapsed());
+            self.limits.record_thread_delay(yielded_at.elapsed());
         }
     }
 
@@ -213,6 +218,10 @@ impl Shards {
                 Verdict::Verify(submission) => self.verification_queue.push_submission(submission),
                 Verdict::Refuse(submission, refusal) => {
                     self.refuse_request(&submission.request, &refusal)
+                }
+                Verdict::ReturnBarrier(Barrier { connection, offset }) => {
+                    let message = NodeMessage::Barrier { offset };
+                    self.use_outbox(connection, |outbox| outbox.push(message));
                 }
             }
         }
@@ -275,6 +284,7 @@ impl Shards {
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         self.shards.outboxes.write().remove(&self.connection);
+        (self.shards.admission_queue.lock()).handle_close(self.connection);
         for shard in &self.shards.shards {
             shard.lock().handle_close(self.connection);
         }

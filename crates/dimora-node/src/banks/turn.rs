@@ -43,6 +43,10 @@ impl Turn {
         .await
     }
 
+    pub fn record_barrier(&mut self) {
+        self.monitor.handle_barrier();
+    }
+
     pub fn get_turn_bytes(&self) -> usize {
         self.monitor.get_turn_bytes()
     }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use dimora_consensus::WindowUsage;
-use dimora_types::{Digest, Refusal, Role};
+use dimora_types::{BankId, Digest, Refusal, Role, Submitter};
 
 use super::fixture::Fixture;
-use crate::{AdmissionQueue, Submission, Verdict};
+use crate::{AdmissionQueue, Barrier, ConnectionId, Submission, Verdict};
 
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -14,6 +14,8 @@ struct QueueFixture {
     service: Fixture,
     queue: AdmissionQueue,
     request_bytes: usize,
+    /// The offsets of the barriers that the queue has returned.
+    returned_offsets: Vec<u64>,
 }
 
 impl QueueFixture {
@@ -23,6 +25,7 @@ impl QueueFixture {
         let mut fixture = Self {
             queue: AdmissionQueue::new(&service.limits, service.now),
             request_bytes: service.sign_transfers(1, 1).encoded_len(),
+            returned_offsets: Vec::new(),
             service,
         };
         fixture.set_room(0);
@@ -57,13 +60,33 @@ impl QueueFixture {
         (0..request_count).filter_map(push_request).collect()
     }
 
+    /// Each bank has the connection of its number.
+    fn push_barrier(&mut self, bank: u32, offset: u64) {
+        let connection = ConnectionId(bank.into());
+        let submitter = Submitter::Bank(BankId(bank));
+        (self.queue).handle_barrier(Some(submitter), Barrier { connection, offset });
+        assert!(self.take_verdicts().is_empty());
+    }
+
+    /// Returns the verdicts on requests.
+    fn take_verdicts(&mut self) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        while let Some(verdict) = self.queue.poll_verdict() {
+            match verdict {
+                Verdict::ReturnBarrier(barrier) => self.returned_offsets.push(barrier.offset),
+                _ => verdicts.push(verdict),
+            }
+        }
+        verdicts
+    }
+
     /// Lets `request_count` requests through to the core, and fills the window again.
     fn serve_requests(&mut self, request_count: usize) -> Vec<Submission> {
         self.set_room(request_count);
-        let verdicts = std::iter::from_fn(|| self.queue.poll_verdict());
+        let verdicts = self.take_verdicts().into_iter();
         let get_submission = |verdict| match verdict {
             Verdict::Verify(submission) => submission,
-            Verdict::Refuse(..) => panic!("a request is refused although the window has room"),
+            _ => panic!("a request is refused although the window has room"),
         };
         let served: Vec<_> = verdicts.map(get_submission).collect();
         (self.queue).handle_verified(served.iter().map(Submission::get_window_bytes).sum());
@@ -74,10 +97,10 @@ impl QueueFixture {
     fn finish_period(&mut self) -> Vec<(Digest, Refusal)> {
         self.service.now += PERIOD;
         (self.queue).handle_status(&self.service.status, self.service.now);
-        let verdicts = std::iter::from_fn(|| self.queue.poll_verdict());
+        let verdicts = self.take_verdicts().into_iter();
         let get_refusal = |verdict| match verdict {
             Verdict::Refuse(submission, refusal) => (submission.request.digest(), refusal),
-            Verdict::Verify(_) => panic!("a request passes a full window"),
+            _ => panic!("a request passes a full window"),
         };
         verdicts.map(get_refusal).collect()
     }
@@ -122,7 +145,7 @@ fn small_bank_overtakes_the_backlogs_and_busy_banks_alternate() {
 }
 
 #[test]
-fn bank_keeps_its_oldest_requests_as_far_as_a_period_serves_them() {
+fn bank_keeps_its_oldest_requests_as_far_as_two_periods_serve_them() {
     let mut fixture = QueueFixture::new();
     let digests = fixture.push_requests(1, 100);
     assert!(fixture.serve_requests(10).iter().all(|it| !it.is_resend));
@@ -130,14 +153,14 @@ fn bank_keeps_its_oldest_requests_as_far_as_a_period_serves_them() {
     fixture.serve_requests(10);
     assert_eq!(
         fixture.finish_period(),
-        expect_refusals(&digests[30..], Refusal::Overloaded)
+        expect_refusals(&digests[40..], Refusal::Overloaded)
     );
     let served = fixture.serve_requests(100);
     assert!(
         served
             .iter()
             .map(|it| it.request.digest())
-            .eq(digests[20..30].iter().copied())
+            .eq(digests[20..40].iter().copied())
     );
     // The bank may have resent them meanwhile, so the core must look for copies.
     assert!(served.iter().all(|it| it.is_resend));
@@ -179,19 +202,57 @@ fn node_that_lags_or_does_not_vote_refuses_what_waits() {
 }
 
 #[test]
-fn lasting_delay_of_a_thread_narrows_the_window_and_one_pause_does_not() {
+fn barrier_returns_once_the_earlier_requests_of_its_bank_are_served() {
     let mut fixture = QueueFixture::new();
-    let mut count_waiting = |delays_ms: &[u64]| {
-        for delay_ms in delays_ms {
-            fixture.set_room(0);
-            (fixture.queue).handle_thread_delay(Duration::from_millis(*delay_ms));
-            fixture.finish_period();
-        }
-        fixture.set_room(10);
-        while fixture.queue.poll_verdict().is_some() {}
-        fixture.push_requests(1, 1).len()
-    };
-    assert_eq!(count_waiting(&[1, 900, 1]), 0);
-    assert_eq!(count_waiting(&[200, 200]), 1);
-    assert_eq!(count_waiting(&[1, 1]), 0);
+    for offset in [1, 2] {
+        fixture.push_requests(1, 3);
+        fixture.push_barrier(1, offset);
+    }
+    fixture.push_barrier(2, 9);
+    fixture.serve_requests(2);
+    assert_eq!(fixture.returned_offsets, [9]);
+    fixture.serve_requests(1);
+    assert_eq!(fixture.returned_offsets, [9, 1]);
+    fixture.serve_requests(3);
+    assert_eq!(fixture.returned_offsets, [9, 1, 2]);
+}
+
+#[test]
+fn barrier_behind_refused_requests_waits_for_the_kept_ones_only() {
+    let mut fixture = QueueFixture::new();
+    fixture.push_requests(1, 100);
+    fixture.push_barrier(1, 1);
+    fixture.finish_period();
+    fixture.serve_requests(5);
+    assert_eq!(fixture.finish_period().len(), 85);
+    fixture.serve_requests(9);
+    assert!(fixture.returned_offsets.is_empty());
+    fixture.serve_requests(1);
+    assert_eq!(fixture.returned_offsets, [1]);
+}
+
+#[test]
+fn bank_cannot_queue_more_than_256_barriers() {
+    let mut fixture = QueueFixture::new();
+    fixture.push_requests(1, 1);
+    (0..258).for_each(|offset| fixture.push_barrier(1, offset));
+    assert_eq!(fixture.returned_offsets, [256, 257]);
+}
+
+#[test]
+fn unavailable_node_holds_the_last_barrier_of_each_open_connection() {
+    let mut fixture = QueueFixture::new();
+    fixture.push_requests(1, 3);
+    fixture.push_barrier(1, 1);
+    fixture.service.status.role = Role::CatchingUp;
+    fixture.finish_period();
+    for (bank, offset) in [(2, 2), (2, 3), (3, 4)] {
+        fixture.push_barrier(bank, offset);
+    }
+    fixture.queue.handle_close(ConnectionId(3));
+    fixture.finish_period();
+    assert!(fixture.returned_offsets.is_empty());
+    fixture.service.status.role = Role::Voting;
+    fixture.finish_period();
+    assert_eq!(fixture.returned_offsets, [1, 3]);
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_types::BankId;
 
 use crate::scenario::{Action, Scenario, Traffic};
 
@@ -94,6 +95,31 @@ struct SharedShard {
     bank_count: usize,
 }
 
+/// Returns each bank's index with that of one of `shard_count` shards. The busiest bank is assigned first,
+/// and each goes to the shard with the least load so far.
+fn divide_banks(
+    mut bank_indexes: Vec<usize>,
+    loads: &[f64],
+    shard_count: usize,
+    max_bank_count: usize,
+) -> Vec<(usize, u32)> {
+    let mut shards = vec![SharedShard::default(); shard_count];
+    bank_indexes.sort_by(|left, right| loads[*right].total_cmp(&loads[*left]));
+    let assign_bank = |bank_index: usize| {
+        let (index, shard) = (0..)
+            .zip(&mut shards)
+            .filter(|(_, shard)| shard.bank_count < max_bank_count)
+            .min_by(|(_, left), (_, right)| {
+                (left.load.total_cmp(&right.load)).then(left.bank_count.cmp(&right.bank_count))
+            })
+            .expect("shard_count shards hold all banks");
+        shard.load += loads[bank_index];
+        shard.bank_count += 1;
+        (bank_index, index)
+    };
+    bank_indexes.into_iter().map(assign_bank).collect()
+}
+
 /// Returns one shard per generator. None has more than `max_bank_count` banks, which is at least 1.
 pub fn plan_shards(
     scenario: &Scenario,
@@ -128,25 +154,22 @@ pub fn plan_shards(
     }
 
     let planned_count = steady_count.max(headroom_count) + usize::from(isolated_rank.is_some());
-    let other_load: f64 = other_banks.iter().map(|index| loads[*index]).sum();
-    let shared_count = (planned_count.saturating_sub(dedicated_count as usize))
-        .max((other_load / max_shard_load).round() as usize)
-        .max(other_banks.len().div_ceil(max_bank_count))
-        .min(other_banks.len());
-    let mut shared = vec![SharedShard::default(); shared_count];
-    // The busiest bank is assigned first, and each goes to the shard with the least load so far.
-    other_banks.sort_by(|left, right| loads[*right].total_cmp(&loads[*left]));
-    for bank_index in other_banks {
-        let (index, shard) = (dedicated_count..)
-            .zip(&mut shared)
-            .filter(|(_, shard)| shard.bank_count < max_bank_count)
-            .min_by(|(_, left), (_, right)| {
-                (left.load.total_cmp(&right.load)).then(left.bank_count.cmp(&right.bank_count))
-            })
-            .expect("shared_count shards hold all other banks");
-        shard.load += loads[bank_index];
-        shard.bank_count += 1;
-        indexes_by_bank[bank_index] = index..index + 1;
+    // The backlog of an ignored bank must not delay a measured one inside their generator.
+    let is_ignored = |index: &usize| scenario.expect.is_ignored(BankId(*index as u32 + 1));
+    let (ignored_banks, measured_banks): (Vec<_>, Vec<_>) =
+        other_banks.into_iter().partition(is_ignored);
+    let mut shard_count = dedicated_count;
+    for (banks, min_total_count) in [(ignored_banks, 0), (measured_banks, planned_count)] {
+        let load: f64 = banks.iter().map(|index| loads[*index]).sum();
+        let shared_count = (min_total_count.saturating_sub(shard_count as usize))
+            .max((load / max_shard_load).round() as usize)
+            .max(banks.len().div_ceil(max_bank_count))
+            .min(banks.len());
+        for (bank_index, offset) in divide_banks(banks, &loads, shared_count, max_bank_count) {
+            let index = shard_count + offset;
+            indexes_by_bank[bank_index] = index..index + 1;
+        }
+        shard_count += shared_count as u32;
     }
 
     let indexes_by_bank: Arc<[_]> = indexes_by_bank.into();
@@ -154,9 +177,7 @@ pub fn plan_shards(
         index,
         indexes_by_bank: indexes_by_bank.clone(),
     };
-    (0..dedicated_count + shared_count as u32)
-        .map(build_shard)
-        .collect()
+    (0..shard_count).map(build_shard).collect()
 }
 
 #[cfg(test)]

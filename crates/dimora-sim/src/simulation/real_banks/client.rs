@@ -124,6 +124,9 @@ impl Simulation {
             NodeFrame::Message(NodeMessage::Pong { refusal }) => {
                 dispatcher.handle_pong(node, refusal, self.now);
             }
+            NodeFrame::Message(NodeMessage::Barrier { offset }) => {
+                dispatcher.handle_barrier(node, offset, self.now);
+            }
             NodeFrame::Message(message) => unreachable!("no simulated node sends {message:?}"),
         }
         self.poll_client(index)

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use dimora_consensus::Core;
 use dimora_ledger::Ledger;
 use dimora_service::{
-    AdmissionQueue, BlockMatcher, ConnectionId, Effect, Environment, KeyChecks, Limit, Origin,
-    QueueDelays, SHORT_PATH_VERSION, ServiceLimits, ServiceShard, ShardId, Submission, Verdict,
-    check_availability,
+    AdmissionQueue, Barrier, BlockMatcher, ConnectionId, Effect, Environment, KeyChecks, Limit,
+    Origin, QueueDelays, SHORT_PATH_VERSION, ServiceLimits, ServiceShard, ShardId, Submission,
+    Verdict, check_availability,
 };
 use dimora_storage::ExecutedBlock;
 use dimora_types::{
@@ -118,7 +118,10 @@ impl Simulation {
         match task {
             ServiceTask::Receive(id, frame) => self.queue_frame(host, id, frame),
             ServiceTask::Read(id, frame) => self.read_frame(host, id, frame),
-            ServiceTask::Close(id) => self.get_service(host).shard.handle_close(id),
+            ServiceTask::Close(id) => {
+                self.get_service(host).queue.handle_close(id);
+                self.get_service(host).shard.handle_close(id);
+            }
             ServiceTask::Tick => {
                 let status = self.read_core_status(host);
                 self.drive_service(host, |service, now| {
@@ -162,8 +165,28 @@ impl Simulation {
                 let refusal = refusal.or(service.limits.check_receipt_delay());
                 self.send_to_client(id, NodeFrame::Message(NodeMessage::Pong { refusal }));
             }
+            ClientFrame::Message(ClientMessage::Barrier { offset }) => {
+                self.queue_barrier(
+                    host,
+                    Barrier {
+                        connection: id,
+                        offset,
+                    },
+                );
+            }
             ClientFrame::Message(message) => unreachable!("no simulated bank sends {message:?}"),
         }
+    }
+
+    fn queue_barrier(&mut self, host: usize, barrier: Barrier) {
+        let Some(connection) = self.banks.connections.get(&barrier.connection) else {
+            return;
+        };
+        let key = connection.key;
+        let submitter = (self.get_process(host).executor.ledger().directory()).identify(&key);
+        self.drive_service(host, |service, _| {
+            service.queue.handle_barrier(submitter, barrier)
+        });
     }
 
     fn admit_to_service(
@@ -264,6 +287,11 @@ impl Simulation {
                 }
                 Verdict::Refuse(it, refusal) => {
                     (self.get_service(host).shard).handle_refusal(&it.request, &refusal, now);
+                }
+                Verdict::ReturnBarrier(Barrier { connection, offset }) => {
+                    self.poll_service(host);
+                    let message = NodeMessage::Barrier { offset };
+                    self.send_to_client(connection, NodeFrame::Message(message));
                 }
             }
         }

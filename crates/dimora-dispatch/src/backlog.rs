@@ -1,0 +1,64 @@
+//! Tells an overload from a burst, a file or the backlog of a stall, all of which drain by themselves.
+//!
+//! The **demand** is the number of requests that the bank has submitted, less the receipts. Retries do not
+//! count. The bank sends more than the nodes take if its demand still reaches new maximums some time after
+//! its backlog began. That never happens to a caller with a fixed number of concurrent requests.
+
+use std::time::Duration;
+
+/// New maximums do not count for this long after a backlog has begun, or a stall has ended.
+const GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+/// For how long a new maximum counts.
+const GROWTH_LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct BacklogTrend {
+    demand: i64,
+    /// Since the backlog began.
+    max_demand: i64,
+    /// `None` without a backlog.
+    grace_ends_at: Option<Duration>,
+    growing_until: Duration,
+    /// The last sign that the cluster has not stalled.
+    progress_at: Duration,
+}
+
+impl BacklogTrend {
+    pub fn is_growing(&self, now: Duration) -> bool {
+        now < self.growing_until
+    }
+
+    fn is_stalled(&self, now: Duration) -> bool {
+        now > self.progress_at + GRACE_PERIOD
+    }
+
+    /// `has_backlog` says whether an earlier request waits in the client.
+    pub fn record_request(&mut self, has_backlog: bool, now: Duration) {
+        self.demand += 1;
+        if !has_backlog && !self.is_growing(now) {
+            self.grace_ends_at = None;
+        } else if self.grace_ends_at.is_none() {
+            self.grace_ends_at = Some(now + GRACE_PERIOD);
+            self.max_demand = self.demand;
+        } else if self.demand > self.max_demand {
+            self.max_demand = self.demand;
+            if self.grace_ends_at <= Some(now) && !self.is_stalled(now) {
+                self.growing_until = now + GROWTH_LIFETIME;
+            }
+        }
+    }
+
+    pub fn record_receipt(&mut self, now: Duration) {
+        self.demand -= 1;
+        if self.is_stalled(now) && !self.is_growing(now) {
+            self.grace_ends_at = self.grace_ends_at.map(|_| now + GRACE_PERIOD);
+        }
+        self.progress_at = now;
+    }
+
+    /// A bank with a small share gets few receipts. But a correct node refuses it only while it serves others.
+    pub fn record_refusals_of_weak_quorum(&mut self, now: Duration) {
+        self.progress_at = now;
+    }
+}

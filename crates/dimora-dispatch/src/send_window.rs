@@ -1,0 +1,197 @@
+//! Limits the bytes that the client has sent to one node and that the node has not admitted yet.
+//!
+//! A **barrier** follows the requests, and the node returns it once they have left its admission queue.
+//! The window is the rate that the barriers show, times the round trip and a short queue. So the backlog
+//! of an overload stays in the client, whether the bottleneck is the bank's link, the node's sockets or its
+//! lane. No primary has a part in a barrier, so a slow master cannot throttle the load that exposes it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The window without a recent measurement. It is more than an idle lane admits at once.
+const INITIAL_WINDOW_BYTES: usize = 256 << 10;
+
+/// A request of any size passes while the window is not full, so this allows one.
+const MIN_WINDOW_BYTES: usize = 128;
+
+/// The queue that the window leaves ahead of the node's admission. A node refuses one of twice this length.
+const QUEUE_DELAY: Duration = Duration::from_millis(80);
+
+/// For how long a measured window holds.
+const WINDOW_LIFETIME: Duration = Duration::from_secs(2);
+
+const MAX_GROWTH_FACTOR: usize = 2;
+const BARRIERS_PER_WINDOW: usize = 4;
+
+/// A window with room gets a barrier after both of these, so a small bank's receipts come first and it sends none.
+const BARRIER_SPACING_BYTES: usize = 4 << 10;
+const BARRIER_INTERVAL: Duration = Duration::from_millis(40);
+
+#[derive(Clone, Copy, Debug)]
+struct Barrier {
+    offset: usize,
+    /// The unconfirmed bytes when it was sent.
+    in_flight_bytes: usize,
+    /// [`SendWindow::refused_bytes`] at that time.
+    refused_bytes: usize,
+    sent_at: Duration,
+}
+
+/// An **offset** counts the bytes of the requests that were sent to the node.
+#[derive(Debug, Default)]
+pub(crate) struct SendWindow {
+    /// Set while the connection has a wire version without barriers.
+    pub is_disabled: bool,
+    limit_bytes: usize,
+    limit_expires_at: Duration,
+    /// The last late barrier counts as a sign of a queue until this time.
+    queueing_until: Duration,
+    sent_offset: usize,
+    confirmed_offset: usize,
+    refused_bytes: usize,
+    /// The unanswered barriers, oldest first.
+    barriers: VecDeque<Barrier>,
+    barrier_sent_at: Duration,
+    /// The time and the admitted bytes of the barriers that were answered within the target delay.
+    confirmations: VecDeque<(Duration, usize)>,
+    /// The offset of the last answered barrier, and `refused_bytes` at that time.
+    last_confirmation: (usize, usize),
+    min_round_trip: Duration,
+}
+
+impl SendWindow {
+    fn get_limit_bytes(&self, now: Duration) -> usize {
+        match now < self.limit_expires_at {
+            true => self.limit_bytes,
+            false => INITIAL_WINDOW_BYTES,
+        }
+    }
+
+    fn get_target_delay(&self) -> Duration {
+        self.min_round_trip + QUEUE_DELAY
+    }
+
+    /// This stops a rising load before its first barrier has returned, and any load during a stall.
+    fn has_overdue_barrier(&self, now: Duration) -> bool {
+        let max_delay = self.get_target_delay() + QUEUE_DELAY;
+        (self.barriers.front()).is_some_and(|oldest| now > oldest.sent_at + max_delay)
+    }
+
+    pub fn has_room(&self, now: Duration) -> bool {
+        let in_flight_bytes = self.sent_offset - self.confirmed_offset;
+        self.is_disabled
+            || (in_flight_bytes < self.get_limit_bytes(now) && !self.has_overdue_barrier(now))
+    }
+
+    /// Returns true if the node admits less than the bank sends. Otherwise a full window is still opening.
+    pub fn is_queueing(&self, now: Duration) -> bool {
+        let is_reduced = self.get_limit_bytes(now) < INITIAL_WINDOW_BYTES;
+        is_reduced || now < self.queueing_until || self.has_overdue_barrier(now)
+    }
+
+    /// `round_trip` is an estimate from the handshake.
+    pub fn record_connection(&mut self, round_trip: Duration) {
+        self.min_round_trip = round_trip;
+    }
+
+    /// Returns the offset of the end of the request.
+    pub fn record_request(&mut self, byte_count: usize) -> usize {
+        self.sent_offset += byte_count;
+        self.sent_offset
+    }
+
+    /// Returns the offset of a barrier that the caller must send now, if one is due.
+    pub fn poll_barrier(&mut self, now: Duration) -> Option<u64> {
+        let last_offset = self.barriers.back().map_or(0, |last| last.offset);
+        let uncovered_bytes = self.sent_offset - last_offset.max(self.confirmed_offset);
+        let in_flight_bytes = self.sent_offset - self.confirmed_offset;
+        let limit_bytes = self.get_limit_bytes(now);
+        let is_due = uncovered_bytes >= limit_bytes / BARRIERS_PER_WINDOW
+            || (uncovered_bytes > 0 && in_flight_bytes >= limit_bytes && self.barriers.is_empty())
+            || (uncovered_bytes >= BARRIER_SPACING_BYTES
+                && now >= self.barrier_sent_at + BARRIER_INTERVAL);
+        (is_due && !self.is_disabled).then(|| self.add_barrier(now))
+    }
+
+    fn add_barrier(&mut self, now: Duration) -> u64 {
+        self.barrier_sent_at = now;
+        self.barriers.push_back(Barrier {
+            offset: self.sent_offset,
+            in_flight_bytes: self.sent_offset - self.confirmed_offset,
+            refused_bytes: self.refused_bytes,
+            sent_at: now,
+        });
+        self.sent_offset as u64
+    }
+
+    /// The request that ends at `offset` has a receipt, and a node admits a bank's requests in order.
+    pub fn record_receipt(&mut self, offset: usize) {
+        self.confirmed_offset = self.confirmed_offset.max(offset);
+    }
+
+    /// A refused request has left the node's queue, but shows nothing of its rate.
+    pub fn record_refusal(&mut self, byte_count: usize, now: Duration) {
+        self.refused_bytes += byte_count;
+        let in_flight_bytes = self.sent_offset - self.confirmed_offset;
+        let limit_bytes = self.get_limit_bytes(now).min(in_flight_bytes);
+        self.limit_bytes = limit_bytes.saturating_sub(byte_count).max(MIN_WINDOW_BYTES);
+        self.limit_expires_at = now + WINDOW_LIFETIME;
+    }
+
+    /// The node has returned the barrier at `offset`, which also confirms the earlier ones. Returns true if
+    /// the node has refused nothing since it was sent.
+    pub fn record_barrier(&mut self, offset: u64, now: Duration) -> bool {
+        let mut is_unrefused = false;
+        while let Some(barrier) = (self.barriers).pop_front_if(|it| it.offset as u64 <= offset) {
+            self.confirmed_offset = self.confirmed_offset.max(barrier.offset);
+            self.adjust_limit(barrier, now);
+            is_unrefused = barrier.refused_bytes == self.refused_bytes;
+        }
+        is_unrefused
+    }
+
+    fn adjust_limit(&mut self, barrier: Barrier, now: Duration) {
+        let delay = (now - barrier.sent_at).max(Duration::from_micros(100));
+        let limit_bytes = self.get_limit_bytes(now);
+        // A delay that the least window does not shorten is the route's.
+        self.min_round_trip = match limit_bytes == MIN_WINDOW_BYTES {
+            true => delay.min(self.min_round_trip + QUEUE_DELAY / 4),
+            false => delay.min(self.min_round_trip),
+        };
+        let target = self.get_target_delay();
+        let recent_bytes = self.record_confirmation(barrier, now);
+        let refused_bytes = self.refused_bytes - barrier.refused_bytes;
+        let admitted_bytes = barrier.in_flight_bytes.saturating_sub(refused_bytes);
+        let estimate = (admitted_bytes as f64 * target.div_duration_f64(delay)) as usize;
+        if delay > target {
+            self.queueing_until = now + 4 * target;
+            // After a stall the node admits everything at once, which the delay alone does not show.
+            self.limit_bytes = estimate.max(recent_bytes).max(MIN_WINDOW_BYTES);
+        } else if MAX_GROWTH_FACTOR * admitted_bytes >= limit_bytes {
+            self.limit_bytes = (estimate.min(MAX_GROWTH_FACTOR * admitted_bytes)).max(limit_bytes);
+        } else {
+            return;
+        }
+        self.limit_expires_at = now + WINDOW_LIFETIME;
+    }
+
+    /// Returns the bytes that the node has admitted within the last target delay.
+    fn record_confirmation(&mut self, barrier: Barrier, now: Duration) -> usize {
+        let (last_offset, last_refused_bytes) = self.last_confirmation;
+        self.last_confirmation = (barrier.offset, self.refused_bytes);
+        let new_bytes = (barrier.offset - last_offset).min(barrier.in_flight_bytes);
+        let admitted_bytes = new_bytes.saturating_sub(self.refused_bytes - last_refused_bytes);
+        let target = self.get_target_delay();
+        (self.confirmations).retain(|(confirmed_at, _)| now < *confirmed_at + target);
+        self.confirmations.push_back((now, admitted_bytes));
+        self.confirmations.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The node will admit none of the unconfirmed requests. Returns the offset of their end.
+    pub fn forget_requests(&mut self) -> u64 {
+        self.confirmed_offset = self.sent_offset;
+        self.barriers.clear();
+        self.limit_expires_at = Duration::ZERO;
+        self.sent_offset as u64
+    }
+}
