@@ -50,6 +50,9 @@ pub struct Config {
     /// The bytes that a node admits to its own lane before they are executed. Other nodes ack as
     /// much, store twice as much of that lane, and four times as much if it is certified.
     pub lane_budget_bytes: usize,
+    /// The factor by which that budget has been raised for a large machine. The limits on the rate of the
+    /// f busiest lanes do not grow with it.
+    pub lane_budget_multiple: usize,
     /// The bytes appended to the journal after which a checkpoint replaces it.
     pub checkpoint_bytes: usize,
     pub verification: VerificationPolicy,
@@ -78,6 +81,7 @@ impl Default for Config {
             lane_window: 256,
             proposal_window: 512,
             lane_budget_bytes: 12 << 20,
+            lane_budget_multiple: 1,
             checkpoint_bytes: 16 << 20,
             verification: VerificationPolicy::Designated,
             watchdog: WatchdogConfig::default(),

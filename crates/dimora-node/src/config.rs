@@ -119,12 +119,16 @@ fn derive_machine_scale(core_count: usize) -> NonZeroUsize {
     NonZeroUsize::new((core_count / 2).min(4)).unwrap_or(NonZeroUsize::MIN)
 }
 
-/// Fewer lanes carry the same load, so on a large machine each gets a larger budget, and with it higher
-/// limits on acks. The sum over all lanes, and over f hostile ones, stays below that of 13 nodes.
+/// Fewer lanes carry the same load, so on a large machine each gets a larger budget.
+/// The sum over all lanes, and over f hostile ones, stays below that of 13 nodes.
 fn derive_consensus_config(core_count: usize, node_count: usize) -> dimora_consensus::Config {
-    let mut config = dimora_consensus::Config::default();
-    config.lane_budget_bytes *= (core_count / 4).min(13 / node_count).max(1);
-    config
+    let standard = dimora_consensus::Config::default();
+    let lane_budget_multiple = (core_count / 4).min(13 / node_count).max(1);
+    dimora_consensus::Config {
+        lane_budget_bytes: standard.lane_budget_bytes * lane_budget_multiple,
+        lane_budget_multiple,
+        ..standard
+    }
 }
 
 /// Banks can keep these threads busy with requests that are refused, so they get at most a quarter of

@@ -59,7 +59,11 @@ impl Lanes {
     ) -> Vec<Vec<Arc<SignedBatch>>> {
         let max_proof_count = get_uncommitted_limit(&env.config) as usize;
         let lane_batches = self.lanes.iter_mut().zip(&cut.0).map(|(lane, tip)| {
-            let batches = lane.store.deliver(*tip, &mut outbox.writes_mut().batches);
+            // An ack writes its batch, so those that the log lacks have none of this node.
+            let mut unacked_batches = Vec::new();
+            let batches = lane.store.deliver(*tip, &mut unacked_batches);
+            (self.ack_pacer).charge_unacked_batches(&mut lane.pacing, &unacked_batches);
+            outbox.writes_mut().batches.append(&mut unacked_batches);
             lane.limit_delivered_proofs(max_proof_count);
             lane.pacing.unexecuted.push_back(batches.iter().collect());
             batches

@@ -154,6 +154,11 @@ impl Lanes {
             .assign_duties(env, master_primary, &self.lanes, peers);
     }
 
+    /// Returns the operations per second that this node's own lane may carry whatever the other lanes queue.
+    pub fn get_protected_rate(&self) -> f64 {
+        self.ack_pacer.protected_rate()
+    }
+
     /// Sets how much of each lane this node acks until the next tick.
     pub fn pace_acks(&mut self, env: &Environment, backlog: Backlog) {
         self.ack_pacer.update_limits(env, backlog, &mut self.lanes);

@@ -6,7 +6,8 @@
 //! certificate, so a slow master cannot throttle the load that exposes it.
 //!
 //! A longer route looks like a queue, but a smaller window does not shorten it. `route_delay.rs` tells
-//! them apart.
+//! them apart. A queue may also be caused by lanes that ignore it, so the window keeps the room for a
+//! protected rate while a few other lanes are much busier than the rest.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -45,6 +46,10 @@ pub struct AdmissionWindow {
     /// An idle lane admits this much at once. Only a delay above [`RouteDelay::get_max_target`] lowers
     /// the window further.
     initial_bytes: f64,
+    /// The room for the protected rate, which takes precedence over `limit_bytes`.
+    protected_bytes: f64,
+    /// The greatest rate that the certificates have shown, which fades with `RESET_TIME`.
+    certified_bytes_per_s: f64,
     /// The lane's window of heights bounds them.
     uncertified: VecDeque<SealedBatch>,
     uncertified_bytes: usize,
@@ -59,6 +64,8 @@ impl AdmissionWindow {
         Self {
             limit_bytes: initial_bytes,
             initial_bytes,
+            protected_bytes: 0.0,
+            certified_bytes_per_s: 0.0,
             uncertified: VecDeque::new(),
             uncertified_bytes: 0,
             route: RouteDelay::default(),
@@ -68,7 +75,15 @@ impl AdmissionWindow {
     }
 
     pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes as usize
+        self.limit_bytes.max(self.protected_bytes) as usize
+    }
+
+    /// Lets the lane carry `bytes_per_s` although its certificates are late. The delay may have a cause
+    /// in this lane too, such as its uplink, so the lane's queue still ends at the greatest target.
+    pub fn protect_rate(&mut self, bytes_per_s: f64, uptime: Duration) {
+        let delay = self.get_baseline() + self.get_queueing_delay(uptime);
+        let max_bytes = self.certified_bytes_per_s * self.route.get_max_target().as_secs_f64();
+        self.protected_bytes = (bytes_per_s * delay.as_secs_f64()).min(max_bytes);
     }
 
     /// Peers pace their acks by whole batches, so a large one would make the certificates come in bursts.
@@ -152,6 +167,8 @@ impl AdmissionWindow {
 
     fn adjust_limit(&mut self, sample: Sample) {
         let bytes_per_s = sample.in_flight_bytes as f64 / sample.delay.as_secs_f64();
+        let decay = RESET_TIME.div_duration_f64(RESET_TIME + sample.elapsed);
+        self.certified_bytes_per_s = bytes_per_s.max(self.certified_bytes_per_s * decay);
         let target = self.route.get_target();
         let max_target = self.route.get_max_target();
         let mut lower_bound = bytes_per_s * max_target.as_secs_f64();

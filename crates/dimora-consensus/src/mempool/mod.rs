@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use dimora_types::{Batch, Block, NodeId, SignedRequest};
 
-use crate::api::{Admission, WindowUsage};
+use crate::api::{Admission, WindowUsage, compute_window_bytes};
 use crate::environment::Environment;
 use crate::execution::ReplyCollector;
 use crate::lanes::Lanes;
@@ -119,6 +119,13 @@ impl Mempool {
 
     pub fn set_certification_time(&mut self, time: CertificationTime) {
         self.window.set_expected_time(time);
+    }
+
+    /// Call it at each tick.
+    pub fn protect_rate(&mut self, env: &Environment, lanes: &Lanes) {
+        let operations_per_s = lanes.get_protected_rate() as usize;
+        let bytes_per_s = compute_window_bytes(0, operations_per_s);
+        self.window.protect_rate(bytes_per_s as f64, env.uptime());
     }
 
     /// Call it whenever a lane's certified height may have risen.

@@ -51,6 +51,11 @@ impl Peer {
         self.statement.as_ref()
     }
 
+    /// Returns the shortest of the node's recent group commits.
+    pub fn get_sync_baseline(&self) -> Duration {
+        self.sync.get_baseline()
+    }
+
     pub fn invalid_message_count(&self) -> u64 {
         self.invalid_message_count
     }

@@ -68,8 +68,10 @@ impl Replica {
         let backlog = Backlog {
             certificate_delay: self.mempool.window().get_queueing_delay(env.uptime()),
             write_delay: self.committer.get_wait(env.uptime()),
+            write_baseline: self.peers[env.node].get_sync_baseline(),
         };
         lanes.pace_acks(env, backlog);
+        self.mempool.protect_rate(env, lanes);
         self.mempool.record_replies(env, self.execution.replies());
         self.mempool.release_held_resends(env, lanes);
     }

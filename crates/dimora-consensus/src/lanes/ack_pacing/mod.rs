@@ -9,25 +9,34 @@
 //! Nothing that a peer claims enters the rates. A stalled master leaves the executor idle, so it cannot
 //! throttle the load that exposes it.
 
+mod account;
 mod executor_rate;
 mod lane_rate;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::lane::{Lane, Load};
+use dimora_types::SignedBatch;
+
+use super::lane::{Lane, Load, Pacing};
 use crate::config::Config;
 use crate::environment::Environment;
+pub use account::RateAccount;
+use account::find_correct_rate;
 use executor_rate::ExecutorRate;
-use lane_rate::LaneRate;
-pub use lane_rate::RateAccount;
+use lane_rate::{LaneRate, MAX_LIMIT_MULTIPLE};
 
-/// The part of a certificate's or a write's delay that is not a queue. By withholding their acks, f nodes
+/// The part of a certificate's or the executor's delay that is not a queue. By withholding their acks, f nodes
 /// can add the round trip to the farthest correct node. The total rate keeps the executor's queue this long.
 const DELAY_ALLOWANCE: Duration = Duration::from_millis(100);
 
 /// The unexecuted operations of a lane are at most one per this many bytes of its budget. That is more
 /// than the budget holds of single transfers, and bounds what hostile lanes add while the master stalls.
 const BUDGET_BYTES_PER_OPERATION: usize = 128;
+
+/// The least limit is one operation per second per this many bytes of a lane's standard budget. By default
+/// that is 16,384, a third more than the busiest lane's peak.
+const BUDGET_BYTES_PER_MIN_RATE: usize = 768;
 
 /// A bucket holds what the executor takes in this time.
 const BURST_DURATION: Duration = Duration::from_millis(50);
@@ -39,23 +48,31 @@ pub struct Backlog {
     pub certificate_delay: Duration,
     /// For how long the current group commit has been in flight.
     pub write_delay: Duration,
+    /// The shortest recent group commit.
+    pub write_baseline: Duration,
 }
 
 #[derive(Debug)]
 pub struct AckPacer {
     pub executor: ExecutorRate,
     lane_rate: LaneRate,
+    protected_rate: f64,
     updated_at: Duration,
 }
 
 impl AckPacer {
     pub fn new(config: &Config) -> Self {
-        let lane_rate = LaneRate::new(config.lane_budget_bytes);
+        let min_rate = config.lane_budget_bytes.div_ceil(BUDGET_BYTES_PER_MIN_RATE) as f64;
         Self {
-            executor: ExecutorRate::new(lane_rate.min_limit() / 2.0, lane_rate.get_max_limit()),
-            lane_rate,
+            executor: ExecutorRate::new(min_rate / 2.0, min_rate * MAX_LIMIT_MULTIPLE),
+            lane_rate: LaneRate::new(min_rate / config.lane_budget_multiple as f64),
+            protected_rate: 0.0,
             updated_at: Duration::ZERO,
         }
+    }
+
+    pub fn protected_rate(&self) -> f64 {
+        self.protected_rate
     }
 
     pub fn update_limits(&mut self, env: &Environment, backlog: Backlog, lanes: &mut [Lane]) {
@@ -76,9 +93,12 @@ impl AckPacer {
         }
         let uptime = env.uptime();
         let total_rate = self.executor.update_rate(queued_count, uptime);
-        let delay = (backlog.certificate_delay.max(backlog.write_delay))
+        // No peer can lengthen a write but by its batches, so only a slow disk gets an allowance for it.
+        let write_allowance = DELAY_ALLOWANCE.min(backlog.write_baseline * 2);
+        let delay = (backlog.certificate_delay)
             .max(self.executor.estimate_duration(queued_count))
-            .saturating_sub(DELAY_ALLOWANCE);
+            .saturating_sub(DELAY_ALLOWANCE)
+            .max(backlog.write_delay.saturating_sub(write_allowance));
         if backlog.write_delay > DELAY_ALLOWANCE {
             self.lane_rate.record_late_write();
         }
@@ -86,7 +106,17 @@ impl AckPacer {
         let mut accounts: Vec<_> = accounts.collect();
         (self.lane_rate).update_limit(&mut accounts, env.node.index(), delay, uptime);
         self.lane_rate.cap_limit(total_rate);
+        self.protected_rate = compute_protected_rate(&accounts, env.node.index());
         self.refill_accounts(&mut accounts, total_rate, uptime);
+    }
+
+    /// Takes the delivered batches of a lane that this node has not acked.
+    pub fn charge_unacked_batches(&self, pacing: &mut Pacing, batches: &[Arc<SignedBatch>]) {
+        for batch in batches {
+            if self.lane_rate.must_pay_for_unacked(&pacing.rate_account) {
+                pacing.charge_rate(batch);
+            }
+        }
     }
 
     fn refill_accounts(
@@ -120,6 +150,21 @@ impl AckPacer {
             account.lookup_debt = (account.lookup_debt - refill).max(0.0);
             account.credit = credit;
         }
+    }
+}
+
+/// Returns by how much the busiest other lane exceeds the (f+1)-th busiest lane.
+///
+/// The f busiest lanes may be hostile, and take whatever the correct lanes give up under a delay. So a lane
+/// below this rate does not give way, and the delay grows until it lowers the limit on the busiest ones. The
+/// rate is near 0 among equally busy lanes, whose owners must all give way.
+fn compute_protected_rate(accounts: &[&mut RateAccount], own_index: usize) -> f64 {
+    let rates = accounts.iter().map(|it| it.recent_rate);
+    let busiest_rate = rates.clone().fold(0.0, f64::max);
+    if busiest_rate > accounts[own_index].recent_rate {
+        busiest_rate - find_correct_rate(rates)
+    } else {
+        0.0
     }
 }
 

@@ -80,3 +80,19 @@ fn lookups_need_only_the_executors_share_while_nothing_queues() {
     let queue = Duration::from_millis(400);
     assert_eq!(measure_transfer_rate([3, 3], 2e6, queue), 4000);
 }
+
+#[test]
+fn own_lane_is_protected_only_from_lanes_that_stand_out() {
+    for (rates, expected) in [
+        ([1000, 3000, 2000, 90_000], 87_000.0),
+        ([9000, 9000, 9000, 9000], 0.0),
+        ([1000, 9000, 2000, 9500], 500.0),
+        ([90_000, 3000, 2000, 1000], 0.0),
+    ] {
+        let mut accounts = [RateAccount::default(); 4];
+        for (account, rate) in accounts.iter_mut().zip(rates) {
+            account.charge_operations(rate);
+        }
+        assert_eq!(compute_protected_rate(&accounts.each_mut(), 0), expected);
+    }
+}

@@ -74,16 +74,20 @@ impl Pacing {
             && self.outstanding.operation_count < self.limit.operation_count
             && self.rate_account.has_credit();
         if has_room {
-            let load: Load = [batch].into_iter().collect();
-            self.outstanding = self.outstanding.add_load(load);
-            self.rate_account.charge_operations(load.operation_count);
-            self.rate_account.record_lookups(count_exempt_lookups(
-                batch.transfer_count(),
-                batch.operation_count(),
-                batch.payload_bytes(),
-            ));
+            self.outstanding = self.outstanding.add_load(Load::from_iter([batch]));
+            self.charge_rate(batch);
         }
         has_room
+    }
+
+    pub fn charge_rate(&mut self, batch: &Arc<SignedBatch>) {
+        let load = Load::from_iter([batch]);
+        self.rate_account.charge_operations(load.operation_count);
+        self.rate_account.record_lookups(count_exempt_lookups(
+            batch.transfer_count(),
+            batch.operation_count(),
+            batch.payload_bytes(),
+        ));
     }
 
     pub fn count_unexecuted_bytes(&self) -> usize {

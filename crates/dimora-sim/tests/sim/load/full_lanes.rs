@@ -1,6 +1,7 @@
 //! The limit on each lane's rate: it slows lanes that fill the disks, and spares a busy correct lane.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use crate::support::*;
 /// Sizes and rates are divided by this, and the costs of a byte and of a transfer are multiplied by it.
 const SCALE: u32 = 50;
 const TRANSFERS_PER_REQUEST: u64 = 10;
+const SEEDS: RangeInclusive<u64> = 1..=8;
 
 /// Drops a request that a correct node has sent in a batch. A busy bank's client resends just a few of its requests.
 #[derive(Clone, Default)]
@@ -33,8 +35,8 @@ impl Behavior for DropResends {
     }
 }
 
-fn build_config() -> SimulationConfig {
-    let mut config = SimulationConfig::new(1, 7);
+fn build_config(seed: u64) -> SimulationConfig {
+    let mut config = SimulationConfig::new(seed, 7);
     config.consensus.lane_budget_bytes /= SCALE as usize;
     config
 }
@@ -56,31 +58,40 @@ fn start_coalition(simulation: &mut Simulation, tactic: Tactic) {
     });
 }
 
+pub fn start_filling_lanes(simulation: &mut Simulation) {
+    start_coalition(simulation, Tactic::FillLane);
+}
+
 /// The disks write 5 MB/s, of which the banks need about half. The executor has no queue.
-fn start_filling_disks() -> Result<Simulation, Violation> {
-    let mut config = build_config();
+fn start_filling_disks(seed: u64) -> Result<Simulation, Violation> {
+    let mut config = build_config(seed);
     config.disk_time_per_byte = from_s(1) * SCALE / 5_000_000;
     let mut simulation = Simulation::new(config);
     simulation.start_load(build_load(40_000));
     simulation.run_for(from_s(2))?;
-    start_coalition(&mut simulation, Tactic::FillLane);
+    start_filling_lanes(&mut simulation);
     Ok(simulation)
 }
 
 #[test]
 fn hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound() -> TestResult {
-    let mut simulation = start_filling_disks()?;
-    let filter = DropResends::default();
-    for node in simulation.get_correct_nodes() {
-        add_behavior(&simulation, node, filter.clone());
+    for seed in SEEDS {
+        let mut simulation = start_filling_disks(seed)?;
+        let filter = DropResends::default();
+        for node in simulation.get_correct_nodes() {
+            add_behavior(&simulation, node, filter.clone());
+        }
+        simulation.start_attack_checks(from_ms(4200));
+        simulation.run_for(from_s(20))?;
+        let blocks = simulation.history().blocks();
+        let transfer_count: u64 = blocks.map(|block| block.transfer_count() as u64).sum();
+        let record = simulation.record();
+        // The attack has not ended: both hostile lanes have had the least limit for its 20 s.
+        let bank_count = TRANSFERS_PER_REQUEST * record.completions.len() as u64;
+        let hostile_per_s = (transfer_count - bank_count) * u64::from(SCALE) / (2 * 20);
+        assert!(hostile_per_s >= 16_384, "seed {seed}: {hostile_per_s}");
+        assert!(record.replacements.is_empty(), "seed {seed}");
     }
-    simulation.start_attack_checks(from_ms(4200));
-    simulation.run_for(from_s(20))?;
-    let blocks = simulation.history().blocks();
-    let transfer_count: u64 = blocks.map(|block| block.transfer_count() as u64).sum();
-    let record = simulation.record();
-    assert!(transfer_count > 2 * TRANSFERS_PER_REQUEST * record.completions.len() as u64);
-    assert!(record.replacements.is_empty());
     Ok(())
 }
 
@@ -90,9 +101,9 @@ fn hostile_lanes_store_no_more_than_the_window_of_their_bank() {
     const DURATION_S: u32 = 5;
     /// 512 KiB per 70 ms, at each of the two nodes.
     const MAX_BYTES_PER_S: u32 = 2 * 7_500_000;
-    let mut simulation = Simulation::new(build_config());
+    let mut simulation = Simulation::new(build_config(1));
     simulation.check_progress(from_s(5)).unwrap();
-    start_coalition(&mut simulation, Tactic::FillLane);
+    start_filling_lanes(&mut simulation);
     simulation.run_for(from_s(DURATION_S.into())).unwrap();
     let batches = simulation.history().blocks().flat_map(|it| &it.batches);
     let byte_count: usize = batches.map(|batch| batch.payload_bytes()).sum();
@@ -106,7 +117,7 @@ fn hostile_lanes_store_no_more_than_the_window_of_their_bank() {
 /// One bank sends 100,000 transfers/s, six times the least limit, to an executor that does 125,000.
 #[test]
 fn withheld_acks_do_not_throttle_a_correct_lane_that_has_most_of_the_capacity() -> TestResult {
-    let mut config = build_config();
+    let mut config = build_config(1);
     config.execution_time_per_transfer = Duration::from_micros(8) * SCALE;
     let mut simulation = Simulation::new(config);
     simulation.start_load(Load {
@@ -128,9 +139,11 @@ fn withheld_acks_do_not_throttle_a_correct_lane_that_has_most_of_the_capacity() 
 /// Banks with at most 4 pending requests resend all of them.
 #[test]
 fn hostile_lanes_that_fill_the_disks_delay_no_resending_bank_beyond_the_bound() -> TestResult {
-    let mut simulation = start_filling_disks()?;
-    simulation.run_for(from_s(20))?;
-    let wait = simulation.get_longest_wait();
-    assert!(wait <= from_ms(4200), "{wait:?}");
+    for seed in SEEDS {
+        let mut simulation = start_filling_disks(seed)?;
+        simulation.run_for(from_s(20))?;
+        let wait = simulation.get_longest_wait();
+        assert!(wait <= from_ms(4200), "seed {seed}: {wait:?}");
+    }
     Ok(())
 }

@@ -14,7 +14,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         Self {
-            rate: LaneRate::new(1000 * BUDGET_BYTES_PER_OPERATION),
+            rate: LaneRate::new(1000.0),
             accounts: Default::default(),
         }
     }
@@ -116,4 +116,42 @@ fn limit_that_binds_more_than_f_lanes_rises_despite_the_delay() {
     fixture.run_lanes(20..30, [0, 0, 200, 200], 3000);
     let rates = fixture.run_lanes(30..34, [0, 0, 200, 200], 3000);
     assert_eq!(rates, [0, 0, 8000, 8000]);
+}
+
+#[test]
+fn more_than_f_lanes_reach_four_times_the_greatest_limit_within_a_second() {
+    let mut fixture = Fixture::new();
+    let batch_sizes = [5, 5, 800, 800];
+    fixture.run_lanes(0..1, batch_sizes, 0);
+    assert_eq!(fixture.run_lanes(1..2, batch_sizes, 0)[3], 32_000);
+}
+
+#[test]
+fn f_lanes_exceed_a_busy_correct_lane_by_at_most_a_half() {
+    let mut fixture = Fixture::new();
+    let batch_sizes = [5, 5, 500, 5000];
+    fixture.run_lanes(0..10, batch_sizes, 0);
+    let rates = fixture.run_lanes(10..30, batch_sizes, 0);
+    assert_eq!(rates[2], 20_000);
+    assert!((25_000..=30_500).contains(&rates[3]), "{rates:?}");
+}
+
+/// The other nodes ack as much again, whenever this one has no credit.
+#[test]
+fn lane_gains_nothing_by_using_the_credits_of_the_nodes_in_turn() {
+    let mut fixture = Fixture::new();
+    let mut certified_count = 0;
+    for tick in 0..100_000 / TICK_MS {
+        fixture.update_accounts(Duration::ZERO, Duration::from_millis(tick * TICK_MS));
+        let account = &mut fixture.accounts[3];
+        if account.has_credit() {
+            account.charge_operations(2000);
+            if fixture.rate.must_pay_for_unacked(account) {
+                account.charge_operations(2000);
+            }
+            certified_count += 4000;
+        }
+    }
+    assert_eq!(certified_count / 100_000, 8);
+    assert!(!fixture.rate.must_pay_for_unacked(&fixture.accounts[1]));
 }

@@ -2,5 +2,6 @@
 
 mod busy_banks;
 pub mod fixture;
+mod full_lanes;
 pub mod outages;
 pub mod overload;
