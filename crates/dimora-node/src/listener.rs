@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dimora_transport::{Acceptor, Channel, MAX_PEER_ROUND_TRIP, Refusal};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::sleep;
 
 use crate::banks::BankService;
@@ -82,8 +82,8 @@ impl Listener {
             Ok(incoming) => match self.peers.find_link(&incoming) {
                 Some(link) => {
                     self.link_threads
-                        .select_runtime(link.peer, incoming.channel)
-                        .spawn(hold_permit(link.serve_connection(incoming), permit));
+                        .select_runtime(link.peer, incoming.channel.get_base())
+                        .spawn(link.serve_connection(incoming, permit));
                     return true;
                 }
                 None => incoming.refuse(Refusal::UnknownNodeKey).await,
@@ -99,8 +99,4 @@ async fn wait_for_handshake_timeout(is_client: &AtomicBool) {
     if !is_client.load(Ordering::Relaxed) {
         sleep(PEER_HANDSHAKE_TIMEOUT - CLIENT_HANDSHAKE_TIMEOUT).await;
     }
-}
-
-async fn hold_permit(serve: impl Future<Output = ()>, _permit: OwnedSemaphorePermit) {
-    serve.await;
 }

@@ -3,6 +3,7 @@
 //! Invariant: accepted connections never hold the descriptors that storage and the links to peers
 //! need, so no number of connections makes a write to the disk fail.
 
+use dimora_transport::STRIPE_COUNT;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::error::NodeError;
@@ -18,6 +19,12 @@ const RESERVED_FILE_COUNTS: (usize, usize) = (512, 2048);
 
 /// Each peer has a control and a bulk connection in each direction.
 const PEER_SOCKET_COUNT: usize = 2;
+
+/// With stripes, of which a second set can wait to replace those in use.
+const STRIPED_PEER_SOCKET_COUNT: usize = PEER_SOCKET_COUNT * 2 * STRIPE_COUNT;
+
+/// Links use stripes only if the limit is at least this many files per node.
+const MIN_STRIPED_FILE_COUNT: usize = 256;
 
 /// Returns the soft limit on open files.
 pub fn get_open_file_limit() -> usize {
@@ -43,6 +50,7 @@ pub struct SocketBudget {
     /// All connections on the node's port. It exceeds the clients, handshakes and peers together,
     /// so a new connection is always accepted and can evict an old one.
     pub accepted_count: usize,
+    pub permits_stripes: bool,
 }
 
 impl SocketBudget {
@@ -62,7 +70,8 @@ impl SocketBudget {
         let file_limit = file_limit.clamp(get_min_file_limit(node_count), 1 << 20);
         let reserved_count = (file_limit / 4).clamp(RESERVED_FILE_COUNTS.0, RESERVED_FILE_COUNTS.1);
         let reserved_count = reserved_count.clamp(file_limit / 20, file_limit / 2);
-        let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
+        let permits_stripes = file_limit >= MIN_STRIPED_FILE_COUNT * node_count;
+        let peer_count = count_peer_sockets(node_count, permits_stripes);
         let shared_count = file_limit - reserved_count - 2 * peer_count;
         let http_count = MAX_HTTP_COUNT.min(shared_count / 20);
         Self {
@@ -70,7 +79,16 @@ impl SocketBudget {
             handshake_count: MAX_HANDSHAKE_COUNT.min(shared_count / 10),
             http_count,
             accepted_count: shared_count + peer_count - (http_count + 1),
+            permits_stripes,
         }
+    }
+}
+
+/// Returns the connections with peers in one direction.
+fn count_peer_sockets(node_count: usize, permits_stripes: bool) -> usize {
+    match permits_stripes {
+        true => STRIPED_PEER_SOCKET_COUNT * (node_count - 1),
+        false => PEER_SOCKET_COUNT * (node_count - 1),
     }
 }
 
@@ -87,7 +105,7 @@ mod tests {
         for node_count in [4, 13, 31] {
             for file_limit in get_min_file_limit(node_count)..70_000 {
                 let budget = SocketBudget::divide(file_limit, node_count);
-                let peer_count = PEER_SOCKET_COUNT * (node_count - 1);
+                let peer_count = count_peer_sockets(node_count, budget.permits_stripes);
                 let socket_count = budget.accepted_count + budget.http_count + 1 + peer_count;
                 let storage_count = (file_limit / 4).clamp(80, 1024);
                 assert!(socket_count + storage_count <= file_limit, "{budget:?}");

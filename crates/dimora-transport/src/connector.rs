@@ -16,6 +16,7 @@ use crate::dialer::Endpoint;
 use crate::hello::Channel;
 use crate::resolver::resolve_address;
 use crate::tcp_options::set_tcp_options;
+use crate::tcp_statistics::TcpAddresses;
 
 /// Every address of a host name is dialled within this time, however many drop their packets.
 const DIAL_SPAN: Duration = Duration::from_millis(300);
@@ -31,6 +32,15 @@ pub type ConnectFuture<'a> = Pin<Box<dyn Future<Output = io::Result<BoxedStream>
 /// Opens the byte stream that TLS runs over.
 pub trait Connector: Send + Sync + 'static {
     fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a>;
+
+    /// Returns the ends of the TCP connection that `stream` is. A connector that wraps one unwraps it here.
+    fn find_tcp_addresses(&self, stream: &BoxedStream) -> Option<TcpAddresses> {
+        let stream = (&**stream as &dyn Any).downcast_ref::<TcpStream>()?;
+        Some(TcpAddresses {
+            local: stream.local_addr().ok()?,
+            remote: stream.peer_addr().ok()?,
+        })
+    }
 }
 
 /// Plain TCP without Nagle's algorithm, under BBR if the host has it. The address is resolved on every attempt.

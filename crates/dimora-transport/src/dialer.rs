@@ -128,9 +128,10 @@ impl Dialer {
         ));
         // The pinned key identifies the server, so the name is neither sent nor checked.
         let unused_name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
-        Ok(Connection::new(
-            tls.connect(unused_name, socket).await?.into(),
-        ))
+        let tcp_addresses = self.connector.find_tcp_addresses(&socket);
+        let mut connection = Connection::new(tls.connect(unused_name, socket).await?.into());
+        connection.tcp_addresses = tcp_addresses;
+        Ok(connection)
     }
 
     pub(crate) async fn exchange_hello(

@@ -40,14 +40,13 @@ pub struct Connection {
     /// The duration of one step of the handshake, which the other side can prolong. It is zero for
     /// the dialer, except after [`Dialer::connect_any`](crate::Dialer::connect_any).
     pub round_trip: Duration,
-    /// `None` if the byte stream is not a TCP connection.
+    /// `None` for the acceptor, and if the byte stream is not a TCP connection.
     pub tcp_addresses: Option<TcpAddresses>,
 }
 
 impl Connection {
     /// Wraps `stream` for the exchange of the hello frames.
     pub(crate) fn new(stream: Stream) -> Self {
-        let tcp_addresses = find_tcp_addresses(stream.get_ref().0);
         let (read_half, write_half) = tokio::io::split(stream);
         let retained_bytes = CLIENT_RETAINED_BYTES;
         Self {
@@ -66,7 +65,7 @@ impl Connection {
             },
             version: 0,
             round_trip: Duration::ZERO,
-            tcp_addresses,
+            tcp_addresses: None,
         }
     }
 
@@ -115,14 +114,6 @@ impl Connection {
         (self.reader.stream, self.writer.stream) = tokio::io::split(stream);
         Ok(self)
     }
-}
-
-fn find_tcp_addresses(socket: &BoxedStream) -> Option<TcpAddresses> {
-    let stream = (&**socket as &dyn Any).downcast_ref::<TcpStream>()?;
-    Some(TcpAddresses {
-        local: stream.local_addr().ok()?,
-        remote: stream.peer_addr().ok()?,
-    })
 }
 
 pub struct FrameReader {

@@ -19,13 +19,30 @@ pub enum Channel {
     Bulk,
     /// Requests of a bank, an operator or an anonymous observer, and their responses.
     Client,
+    /// A further connection of the control or the bulk channel (`stripes.rs`).
+    Stripe { is_bulk: bool, index: u8 },
 }
 
 impl Channel {
+    /// Returns the stripe with `index` of this channel between peers.
+    pub fn get_stripe(self, index: u8) -> Self {
+        let is_bulk = self == Self::Bulk;
+        Self::Stripe { is_bulk, index }
+    }
+
+    /// Returns the channel that a stripe belongs to, and any other channel unchanged.
+    pub fn get_base(self) -> Self {
+        match self {
+            Self::Stripe { is_bulk: true, .. } => Self::Bulk,
+            Self::Stripe { is_bulk: false, .. } => Self::Control,
+            _ => self,
+        }
+    }
+
     /// Returns the id for [`Hello::cluster_id`].
     pub(crate) fn select_id(self, cluster_id: Digest, era_id: Digest) -> Digest {
         match self {
-            Self::Control | Self::Bulk => era_id,
+            Self::Control | Self::Bulk | Self::Stripe { .. } => era_id,
             Self::Client => cluster_id,
         }
     }
@@ -55,7 +72,7 @@ impl VersionRange {
     /// banks' programs.
     pub fn get_supported(channel: Channel) -> Self {
         match channel {
-            Channel::Control | Channel::Bulk => Self::PEER,
+            Channel::Control | Channel::Bulk | Channel::Stripe { .. } => Self::PEER,
             Channel::Client => Self::CLIENT,
         }
     }

@@ -13,6 +13,14 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 /// The weight of a segment in the loss ratio falls to 1/e in this time.
 const LOSS_TIME_CONSTANT: Duration = Duration::from_secs(10);
 
+/// A loss-based congestion control carries about this many bytes per round trip, divided by the square
+/// root of the loss ratio (Mathis et al., 1997, for segments of 1,448 bytes).
+const LOSSY_WINDOW_BYTES: f64 = 1770.0;
+/// Loss limits a link if it leaves each connection less than 50 Mbit/s.
+const MIN_UNLIMITED_BYTES_PER_S: f64 = 6.25e6;
+/// Fewer recent retransmissions say nothing about the loss ratio.
+const MIN_RETRANSMITTED_WEIGHT: f64 = 2.5;
+
 #[derive(Default)]
 pub struct LinkMonitor(Mutex<BTreeMap<NodeId, PeerLink>>);
 
@@ -22,6 +30,12 @@ struct PeerLink {
     retransmitted_weight: f64,
     updated_at: Instant,
     control_sample: Option<(TcpStatistics, Instant)>,
+}
+
+impl PeerLink {
+    fn get_loss_ratio(&self) -> f64 {
+        (self.retransmitted_weight / self.sent_weight.max(1.0)).min(1.0)
+    }
 }
 
 impl LinkMonitor {
@@ -70,16 +84,33 @@ impl LinkMonitor {
         }
     }
 
+    /// Returns true if the link to `peer` lacks BBR, and loses enough packets for that to limit it.
+    pub fn is_limited_by_loss(&self, peer: NodeId) -> bool {
+        let links = self.0.lock();
+        let Some(
+            link @ PeerLink {
+                control_sample: Some((control, _)),
+                ..
+            },
+        ) = links.get(&peer)
+        else {
+            return false;
+        };
+        let window_bytes = LOSSY_WINDOW_BYTES / link.get_loss_ratio().sqrt();
+        control.congestion_control != "bbr"
+            && link.retransmitted_weight >= MIN_RETRANSMITTED_WEIGHT
+            && window_bytes < MIN_UNLIMITED_BYTES_PER_S * control.round_trip.as_secs_f64()
+    }
+
     /// Returns the links that are connected, by ascending peer.
     pub fn list_links(&self, now: Instant) -> Vec<LinkStatus> {
         let build_status = |(peer, link): (&NodeId, &PeerLink)| {
             let sample = link.control_sample.as_ref();
             let (control, _) = sample.filter(|(_, time)| now - *time < SAMPLE_LIFETIME)?;
-            let loss_ratio = link.retransmitted_weight / link.sent_weight.max(1.0);
             Some(LinkStatus {
                 peer: *peer,
                 round_trip_us: control.round_trip.as_micros() as u64,
-                loss_ppm: (loss_ratio.min(1.0) * 1e6).round() as u32,
+                loss_ppm: (link.get_loss_ratio() * 1e6).round() as u32,
                 congestion_control: control.congestion_control.parse().ok()?,
             })
         };
@@ -97,6 +128,27 @@ mod tests {
             sent_segment_count: sent,
             retransmitted_segment_count: retransmitted,
             congestion_control: "bbr".to_owned(),
+        }
+    }
+
+    #[test]
+    fn loss_limits_only_a_long_link_without_bbr() {
+        for (name, round_trip_ms, sent_count, retransmitted_count, expected) in [
+            ("cubic", 50, 1000, 10, true),
+            ("bbr", 50, 1000, 10, false),
+            ("cubic", 1, 1000, 10, false),
+            ("cubic", 50, 1000, 0, false),
+            ("cubic", 50, 10, 1, false),
+            ("cubic", 50, 1_000_000, 10, false),
+        ] {
+            let (monitor, peer) = (LinkMonitor::default(), NodeId(2));
+            let sample = TcpStatistics {
+                congestion_control: name.to_owned(),
+                ..create_sample(round_trip_ms, sent_count, retransmitted_count)
+            };
+            let previous = TcpStatistics::default();
+            monitor.record_sample(peer, Channel::Control, &previous, &sample, Instant::now());
+            assert_eq!(monitor.is_limited_by_loss(peer), expected, "{sample:?}");
         }
     }
 

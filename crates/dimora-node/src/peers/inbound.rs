@@ -6,13 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::Input;
-use dimora_transport::{Channel, FrameReader, FrameWriter, Incoming, TransportError};
+use dimora_transport::{
+    Channel, FrameReader, FrameWriter, Incoming, START_FRAME, StripedReader, TransportError,
+};
 use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, decode};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
 use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer, compute_silence_timeout};
 use super::link_budget::{Delivery, LinkBudget};
 use super::outbound::{OutboundLink, OutboundLinks};
+use super::stripes::WaitingStripes;
 use super::{PEER_CHANNELS, get_channel_name};
 use crate::connection_pool::ConnectionPool;
 use crate::context::Context;
@@ -36,6 +40,7 @@ pub struct InboundLink {
     reverse_link: Arc<OutboundLink>,
     /// Holds one connection, so that the peer's newest connection replaces its previous one.
     connections: ConnectionPool,
+    stripes: WaitingStripes,
     budget: Arc<LinkBudget>,
 }
 
@@ -54,6 +59,7 @@ impl InboundLinks {
                 channel,
                 reverse_link,
                 connections: ConnectionPool::new(limits.create_for(peer, connections_name, 1)),
+                stripes: WaitingStripes::default(),
                 budget: Arc::new(LinkBudget::new(
                     peer,
                     channel,
@@ -81,7 +87,7 @@ impl InboundLinks {
     /// Returns the link that `incoming` is authorized for, if its key is that of another node.
     pub fn find_link(&self, incoming: &Incoming) -> Option<Arc<InboundLink>> {
         let is_match = |link: &&Arc<InboundLink>| {
-            link.channel == incoming.channel
+            link.channel == incoming.channel.get_base()
                 && link.context.get_endpoint(link.peer).key == incoming.key
         };
         self.0.iter().find(is_match).cloned()
@@ -89,8 +95,20 @@ impl InboundLinks {
 }
 
 impl InboundLink {
-    /// Must run on the thread that [`super::LinkThreads`] selects.
-    pub async fn serve_connection(self: Arc<Self>, incoming: Incoming) {
+    /// Must run on the thread that [`super::LinkThreads`] selects. `permit` is the connection's part of
+    /// the socket budget.
+    pub async fn serve_connection(
+        self: Arc<Self>,
+        incoming: Incoming,
+        permit: OwnedSemaphorePermit,
+    ) {
+        if let Channel::Stripe { index, .. } = incoming.channel {
+            let admission = (self.stripes).admit_stripe(&self.context, incoming, index, permit);
+            if let Err(error) = admission.await {
+                tracing::warn!(peer = %self.peer, index, %error, "cannot add a connection to a peer's link");
+            }
+            return;
+        }
         let slot = self.connections.insert();
         // After an eviction, the connection that replaced this one reports the link's state.
         if let Some(Err(error)) = slot.run_until_evicted(self.use_connection(incoming)).await {
@@ -133,13 +151,22 @@ impl InboundLink {
 
     async fn read_messages(
         &self,
-        mut reader: FrameReader,
+        reader: FrameReader,
         silence: &SilenceTimer,
     ) -> Result<Infallible, LinkError> {
+        let mut reader = StripedReader::new(reader, MAX_PEER_MESSAGE_BYTES);
+        let mut _stripe_permits;
         loop {
             self.budget.wait_for_cpu().await;
-            let frame = reader.read_frame_with_progress(|| silence.reset()).await?;
+            let frame = reader.read_frame(|| silence.reset()).await?;
             silence.reset();
+            if frame == START_FRAME {
+                let stripes = self.stripes.take_stripes().await;
+                let (readers, permits) = stripes.ok_or(LinkError::MissingStripe)?;
+                reader.start_striping(readers);
+                _stripe_permits = permits;
+                continue;
+            }
             self.context
                 .metrics
                 .peer_received_bytes

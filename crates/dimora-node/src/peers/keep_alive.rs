@@ -14,6 +14,8 @@ pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 pub enum LinkError {
     #[error("the operators have changed the peer's key or address")]
     PeerChanged,
+    #[error("the peer has started striping without opening every stripe")]
+    MissingStripe,
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error("the peer has been silent for {0:.0?}")]

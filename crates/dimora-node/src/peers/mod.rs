@@ -3,6 +3,7 @@
 //! A node sends to each peer over two connections that it dials, so that votes never queue behind
 //! large batches. Each frame is one `PeerMessage`. An empty frame is a keep-alive, and keep-alives are
 //! all that flows back. Any message may be dropped: the core repairs gaps from the peers' state.
+//! Under packet loss without BBR, each of the two gets further connections (`stripes.rs`).
 
 mod block_server;
 mod cpu_time;
@@ -12,6 +13,7 @@ mod link_budget;
 mod link_threads;
 mod outbound;
 mod send_queue;
+mod stripes;
 
 use dimora_transport::Channel;
 

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::{Envelope, Recipient};
-use dimora_transport::{Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter};
+use dimora_transport::{
+    Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter, StripedWriter,
+};
 use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, encode};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::keep_alive::{KEEP_ALIVE_INTERVAL, LinkError, SilenceTimer, compute_silence_timeout};
 use super::send_queue::SendQueue;
+use super::stripes::provide_stripes;
 use super::{LinkThreads, PEER_CHANNELS, get_channel_name};
 use crate::context::Context;
 
@@ -112,7 +115,7 @@ impl OutboundLink {
                 Err(error) => error,
                 Ok(connection) => {
                     let connected_at = Instant::now();
-                    let Err(error) = self.use_connection(connection, endpoint).await;
+                    let Err(error) = self.use_connection(&dialer, connection, endpoint).await;
                     if connected_at.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
                         logged_cause.clear();
@@ -163,6 +166,7 @@ impl OutboundLink {
 
     async fn use_connection(
         &self,
+        dialer: &Dialer,
         connection: Connection,
         endpoint: &Endpoint,
     ) -> Result<Infallible, LinkError> {
@@ -172,8 +176,10 @@ impl OutboundLink {
         let silence_timeout = compute_silence_timeout(SILENCE_TIMEOUT, connection.round_trip);
         (self.context.repair_inbox).set_round_trip(self.peer, connection.round_trip);
         let links = &self.context.metrics.links;
+        let (stripe_sender, stripes) = oneshot::channel();
         tokio::select! {
-            result = self.write_frames(connection.writer) => result,
+            result = self.write_frames(connection.writer, stripes) => result,
+            never = provide_stripes(&self.context, dialer, self.peer, self.channel, stripe_sender) => match never {},
             result = read_keep_alives(connection.reader, &silence) => result,
             error = silence.wait_for_silence(silence_timeout) => Err(error),
             never = self.queue_keep_alives() => never,
@@ -182,8 +188,16 @@ impl OutboundLink {
         }
     }
 
-    async fn write_frames(&self, mut writer: FrameWriter) -> Result<Infallible, LinkError> {
+    async fn write_frames(
+        &self,
+        writer: FrameWriter,
+        mut stripes: oneshot::Receiver<Vec<FrameWriter>>,
+    ) -> Result<Infallible, LinkError> {
+        let mut writer = StripedWriter::new(writer);
         loop {
+            if let Ok(writers) = stripes.try_recv() {
+                writer.start_striping(writers);
+            }
             self.queue.fill_writer(&mut writer).await;
             self.context
                 .metrics

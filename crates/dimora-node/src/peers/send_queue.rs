@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dimora_transport::FrameWriter;
+use dimora_transport::StripedWriter;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -74,7 +74,7 @@ impl SendQueue {
     }
 
     /// Moves frames into `writer`, and waits if there are none. Cancellation loses no frame.
-    pub async fn fill_writer(&self, writer: &mut FrameWriter) {
+    pub async fn fill_writer(&self, writer: &mut StripedWriter) {
         loop {
             while writer.queued_bytes() < TARGET_WRITE_BYTES
                 && let Some(frame) = self.pop()

@@ -25,7 +25,10 @@ impl Shaper {
     pub fn start(scenario: &Scenario, node_addresses: &[SocketAddr]) -> Result<Self> {
         let topology = Topology::new(&scenario.get_network());
         let backend = if scenario.needs_packets() {
-            Backend::Packets(PacketNetwork::start(&topology)?)
+            Backend::Packets(PacketNetwork::start(
+                &topology,
+                scenario.get_network().lacks_bbr,
+            )?)
         } else {
             let proxies = Proxies::start(&topology, node_addresses);
             Backend::Proxies(proxies.context("cannot start the link proxies")?)

@@ -3,6 +3,7 @@
 //! A correct node reads a link that carries invalid messages at only a few messages a second. The
 //! sockets therefore hold minutes of an attack that has ended, ahead of the sender's votes.
 
+use std::any::Any;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,7 +11,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use dimora_transport::{BoxedStream, Channel, ConnectFuture, Connector, Endpoint, TcpConnector};
+use dimora_transport::{
+    BoxedStream, Channel, ConnectFuture, Connector, Endpoint, TcpAddresses, TcpConnector,
+};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// An old socket stays open until its successor has replaced it, so the peer sees no outage.
@@ -48,6 +51,11 @@ impl Connector for ResettableConnector {
                 initial_reset_count: self.get_reset_count(),
             }) as BoxedStream)
         })
+    }
+
+    fn find_tcp_addresses(&self, stream: &BoxedStream) -> Option<TcpAddresses> {
+        let resettable = (&**stream as &dyn Any).downcast_ref::<ResettableStream>()?;
+        TcpConnector.find_tcp_addresses(resettable.stream.as_ref()?)
     }
 }
 

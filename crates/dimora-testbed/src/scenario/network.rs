@@ -22,6 +22,9 @@ pub struct Network {
     /// The share of packets that each direction of each link drops, the banks' links included.
     #[serde(default)]
     pub loss_percent: Percent,
+    /// With packets, keeps every connection under CUBIC, as on hosts without BBR.
+    #[serde(default)]
+    pub lacks_bbr: bool,
 }
 
 impl Network {
@@ -33,6 +36,7 @@ impl Network {
             bank_rtt_ms: Quantity(0.0),
             node_mbit_s: None,
             loss_percent: Percent::default(),
+            lacks_bbr: false,
         }
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_transport::{
-    Acceptor, Channel, Connection, Dialer, Endpoint, HandshakeSigner, Incoming, Refusal,
+    Acceptor, CHUNK_BYTES, Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter,
+    HandshakeSigner, Incoming, Refusal, START_FRAME, STRIPE_COUNT, StripedReader, StripedWriter,
     TcpConnector, TransportError, VersionRange,
 };
 use dimora_types::{Digest, NodeId, PublicKey, SecretKey, Signature};
@@ -298,4 +299,71 @@ async fn node_at_two_addresses_gets_one_connection() {
     };
     let (client, (server, has_second_hello)) = tokio::join!(connect, count_hellos);
     assert!(client.is_ok() && server.is_ok() && !has_second_hello);
+}
+
+/// Returns the two ends of a link, and the further stripes of each.
+async fn connect_stripes(
+    max_frame_bytes: usize,
+) -> (
+    StripedWriter,
+    Vec<FrameWriter>,
+    StripedReader,
+    Vec<FrameReader>,
+) {
+    let connect = |channel| connect_pair(make_dialer(CLUSTER_ID, make_key(2)), channel);
+    let (client, server) = connect(Channel::Bulk).await;
+    let (mut writers, mut readers) = (Vec::new(), Vec::new());
+    for index in 1..STRIPE_COUNT as u8 {
+        let (client, server) = connect(Channel::Bulk.get_stripe(index)).await;
+        writers.push(client.writer);
+        readers.push(server.reader);
+    }
+    let reader = StripedReader::new(server.reader, max_frame_bytes);
+    (StripedWriter::new(client.writer), writers, reader, readers)
+}
+
+#[tokio::test]
+async fn frames_keep_their_order_when_a_link_starts_striping() {
+    let sizes = [
+        0,
+        1,
+        CHUNK_BYTES - 1,
+        CHUNK_BYTES,
+        3 * CHUNK_BYTES,
+        MAX_FRAME_BYTES,
+        0,
+        3,
+    ];
+    let payloads = sizes.map(|size| Vec::from_iter((0..size).map(|index| (index % 251) as u8)));
+    let (mut writer, writers, mut reader, readers) = connect_stripes(MAX_FRAME_BYTES).await;
+    payloads.iter().for_each(|it| writer.queue_frame(it));
+    writer.start_striping(writers);
+    payloads.iter().for_each(|it| writer.queue_frame(it));
+    let receive = async {
+        for payload in &payloads {
+            assert_eq!(reader.read_frame(|| {}).await.unwrap(), payload);
+        }
+        assert_eq!(reader.read_frame(|| {}).await.unwrap(), START_FRAME);
+        reader.start_striping(readers);
+        for payload in &payloads {
+            assert_eq!(reader.read_frame(|| {}).await.unwrap(), payload);
+        }
+    };
+    tokio::join!(writer.flush(), receive).0.unwrap();
+}
+
+#[tokio::test]
+async fn striped_frame_over_the_limit_is_refused() {
+    let max_frame_bytes = 2 * CHUNK_BYTES;
+    let (mut writer, writers, mut reader, readers) = connect_stripes(max_frame_bytes).await;
+    writer.start_striping(writers);
+    writer.queue_frame(&vec![0; max_frame_bytes + 1]);
+    writer.flush().await.unwrap();
+    assert_eq!(reader.read_frame(|| {}).await.unwrap(), START_FRAME);
+    reader.start_striping(readers);
+    let error = reader.read_frame(|| {}).await.unwrap_err();
+    assert!(
+        matches!(error, TransportError::FrameTooLarge { .. }),
+        "{error}"
+    );
 }

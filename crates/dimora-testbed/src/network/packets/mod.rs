@@ -74,13 +74,14 @@ pub fn get_packet_address(source: usize, target: usize) -> Ipv4Addr {
     build_address(REMOTE_PREFIX, target, source)
 }
 
-fn create_device(topology: &Topology, endpoint: usize) -> Result<SyncDevice> {
+fn create_device(topology: &Topology, endpoint: usize, lacks_bbr: bool) -> Result<SyncDevice> {
     let device = DeviceBuilder::new().mtu(ETHERNET_MTU as u16).build_sync();
     let device =
         device.context("cannot create a TUN device, which needs access to /dev/net/tun")?;
     device.set_nonblocking(true)?;
     let name = device.name()?;
     let mut commands = format!("link set {name} up txqueuelen {DEVICE_QUEUE_PACKET_COUNT}\n");
+    let algorithm = if lacks_bbr { "lock cubic" } else { "cubic" };
     for (peer, _) in topology.list_links(endpoint) {
         let local = build_address(LOCAL_PREFIX, endpoint, peer);
         let remote = get_packet_address(endpoint, peer);
@@ -88,7 +89,7 @@ fn create_device(topology: &Topology, endpoint: usize) -> Result<SyncDevice> {
         writeln!(
             commands,
             "address add {local}/32 dev {name}\n\
-             route add {remote}/32 dev {name} src {local} congctl cubic"
+             route add {remote}/32 dev {name} src {local} congctl {algorithm}"
         )?;
     }
     run_ip_commands(&commands)?;
@@ -96,13 +97,14 @@ fn create_device(topology: &Topology, endpoint: usize) -> Result<SyncDevice> {
 }
 
 impl PacketNetwork {
-    pub fn start(topology: &Topology) -> Result<Self> {
+    pub fn start(topology: &Topology, lacks_bbr: bool) -> Result<Self> {
         let endpoint_count = topology.endpoint_count();
         ensure!(
             endpoint_count <= MAX_ENDPOINT_COUNT,
             "the scenario has {endpoint_count} nodes and regions, and packets support {MAX_ENDPOINT_COUNT}"
         );
-        let devices = (0..endpoint_count).map(|endpoint| create_device(topology, endpoint));
+        let devices =
+            (0..endpoint_count).map(|endpoint| create_device(topology, endpoint, lacks_bbr));
         let mut network = Self {
             shared: Arc::new(Shared {
                 devices: devices.collect::<Result<_>>()?,
