@@ -21,6 +21,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Components that own their state](core-components.md)
 - [Restarting a lane after a loss of data](lane-epochs.md)
 - [A limit on each lane's rate](lane-rate.md)
+- [Correct lanes must not give way to hostile ones](protected-lanes.md)
 - [A power loss while a lane is forked](lost-certificates.md)
 - [How long a successor gets](new-view-timeout.md)
 - [A log and f+1 replies let a node execute, not sign](replies-are-no-votes.md)
