@@ -210,3 +210,8 @@ This fifth set of machines was the worst so far: three or four nodes lost 3 to 5
 - **A slow primary that the watchdog tolerates.** From a certificate to its proposal took 77 ms at the median and 235 ms at p99, against 24 on an idle machine. Under its successor the p50 was 70 ms lower.
 - **Uneven checks.** The primary's site verified 640 to 770 batches/s and the others 170 to 380. The starved primary was not relieved, and was the last verifier of 46% of the batches.
 - **A fixed limit.** At 450,000/s every healthy lane carried 32,000 to 34,000/s while its node had 2 to 4 idle cores. That is the 12 MiB of pending requests, divided by a latency that the slow machines had raised to 0.57 s.
+
+## The backlog in the client
+
+**The questions.** With the client's send window, the primary spared from signature checks and the new watchdog rules: do 250,000 and 450,000/s hold with that bank,
+does an overload keep the capacity and spare the small banks, and do 30 minutes at 405,000/s with bursts pass without a replacement?
