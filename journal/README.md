@@ -36,6 +36,9 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 
 - [What the watchdog's clock measures](watchdog-clock.md)
 - [Thresholds of the lag and throughput rules](watchdog-thresholds.md)
+- [A table of pure rules, and the worst latency of a wait](watchdog-rule-table.md)
+- [Every way in which a correct node stands aside](watchdog-vetoes.md)
+- [The watchdog's figures of earlier commits](watchdog-figures-of-earlier-commits.md)
 - [Naming the censored bank](bank-attribution.md)
 - [Evidence needs endorsements](endorsed-evidence.md)
 - [Evidence states only first-hand facts](first-hand-evidence.md)

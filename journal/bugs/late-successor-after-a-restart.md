@@ -1,4 +1,4 @@
-# Open: a successor that starts late is replaced in the cooldown
+# A successor that started late was replaced in the cooldown
 
 **Found by** a model, in one run of `keep-mixed-trouble` on a saturated host. A correct primary had been replaced under `lag` at 242 s, on links that carry half the load. At 535 s all 7 nodes returned from a power loss. The primary resigned, and its successor was replaced under `no_progress`, 1.1 s from the start of its view to the next primary's first receipt. That is two replacements in 10 minutes, against P4. The first has not been traced.
 
@@ -19,3 +19,5 @@ The real run's report shows 5 voting nodes in the successor's view, and counts t
 It was not kept. It only moves the limit, and gives a dead or hostile successor up to 2 s more after a quorum returns. Of the 55 existing tests that ran with it, `vetoes::successor_has_not_taken_over_although_its_base_covers_the_backlog` failed its limit of 1.2 s. No seed campaign and no real process ran with it.
 
 **Test.** `slow_clusters::successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown` is expected to fail. Its assertions hold with the attempt. `power_loss_in_the_cooldown_ends_one_view_by_resignation` is the same run without the late start, and passes.
+
+**Since fixed** by [the rule table](../watchdog-rule-table.md). The test that was expected to fail passes.

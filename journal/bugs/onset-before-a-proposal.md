@@ -32,3 +32,5 @@ No rule of the watchdog has changed. The table counts the correct primaries that
 | 1 s and four syncs, without the fix above | stay, unless just two syncs take 6 s | 24.6 s, which fails `silent_primary_is_replaced_in_time_although_the_disks_turn_slow` |
 
 **Tests.** In `slow_clusters`: `syncs_that_turn_slow_before_a_proposal_end_no_view` and `disks_that_stall_before_a_proposal_end_no_view`. `syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view` is expected to fail.
+
+**Since fixed** by [the rule table](../watchdog-rule-table.md). The test that was expected to fail passes.

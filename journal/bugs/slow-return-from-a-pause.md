@@ -1,4 +1,4 @@
-# A primary that resumes slowly from a pause of 3 s is replaced in the cooldown (open)
+# A primary that resumed slowly from a pause of 3 s was replaced in the cooldown
 
 **Found by** a model that ran `cooldown-pause-3s` on shared cores: four replacements against a limit of one (`../scenarios-on-eight-cores.md`).
 
@@ -17,3 +17,5 @@ The change was not kept. A hostile primary gains the same second, which would br
 **Test.** `scenario_limits::primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` is expected to fail.
 
 **Cost.** None, since nothing was kept.
+
+**Since fixed** by [the rule table](../watchdog-rule-table.md). The test that was expected to fail passes.

@@ -24,3 +24,5 @@ An earlier attempt made only the fourth change, and gained nothing in 150 onsets
 **Cost.** Up to one window of digests per node. In a slow cluster a block can be committed up to the excess latency later than before, relative to its time. A primary that stays has dated its proposals ahead when the disks recover, so with syncs of 6 s that came and went a bank waited 43 s, against 30 s with six resignations. A primary that has not proposed a batch when its own slow sync begins can still be replaced, as P3 demands (`onset-before-a-proposal.md`).
 
 **Tests.** In `slow_clusters`: `syncs_that_suddenly_take_six_seconds_end_at_most_one_view`, `syncs_that_turn_slow_while_a_backup_is_ahead_end_no_view`. Two more check that a hostile primary gains nothing: `silent_primary_is_replaced_in_time_although_the_disks_turn_slow`, `primary_that_only_announces_its_proposals_on_slow_disks_is_replaced`.
+
+**Since fixed** by [the rule table](../watchdog-rule-table.md). The test that was expected to fail passes.
