@@ -35,7 +35,7 @@ It is a set in the ledger's state instead. The key can therefore make no ordered
 
 ## Measurements
 
-`benchmarks/watch.sh`, one run each on an idle machine with 32 virtual processors, in memory, with no network delay and one transfer per request. The reader shared the processors with the nodes; the script now gives it one of its own, which has not been run.
+`benchmarks/watch.sh`, one run each on an idle machine with 32 virtual processors, in memory, with no network delay and one transfer per request. The reader shared the processors with the nodes.
 
 | nodes, transfers/s | reader | outcomes/s | p50, ms | p99, ms | generator lateness, ms |
 |---|---|---|---|---|---|
@@ -45,7 +45,27 @@ It is a set in the ledger's state instead. The key can therefore make no ordered
 | 4, 250,000 | none | | 89 | 120 | 3.2 |
 | | reads a backlog | 549,000 | 109 | 169 | 4.4 |
 
-**A backlog at full speed raises the p99 by 35 to 40%, against a target of 10% at 300,000 outcomes/s.** The cause is not established. On a busy machine an outcome cost the serving nodes 1.8 µs in all and the reader 2.5 µs, so each of five serving nodes spends about a fifth of a core. The reader decodes on up to 20 threads at once, which points at the shared processors. If the rise stays with a separate reader, the nodes must pace the content.
+A backlog at full speed raised the p99 by 35 to 40%, against a target of 10% at 300,000 outcomes/s.
+
+## The nodes' part
+
+A node built the content from a decoded block. That hashed every request and batch, and read each bank's sender record from the file again for each
+block. It now copies the bodies from the batch records, and a connection keeps its segment's senders. On an idle ledger of single transfers, in three
+alternating runs, all nodes together spent 2.3 to 2.6 µs per outcome before and 0.7 to 0.9 µs after, with the reader's connections.
+
+The script now keeps two processors for the reader. Each cell has the p99 in ms without a reader and beside a backlog, in consecutive runs of 10 s.
+
+| nodes, transfers/s | content | outcomes/s | reader on its own processors | on the nodes' | generator lateness, ms |
+|---|---|---|---|---|---|
+| 13, 80,000 | decoded | 521,000 to 558,000 | 122, 143 | 130 | 3.4 to 4.4 |
+| | copied | 514,000 to 645,000 | 93, 90; 91, 99; 97, 100 | 106 | 2.2 to 3.4 |
+| 4, 250,000 | copied | 446,000 | 118, 159 | | 3.4, 3.9 |
+
+With 13 nodes the rise is now -3, 9 and 3%, and about 13% if the reader shares the processors. The first row is noisy: its other runs had 96 to 206 ms.
+
+**With 4 nodes at 250,000/s the one pair rose by 34%, and the cause is not established.** The two serving nodes spend about a sixth of a core each
+there (computed). Every quorum includes one of them, and the content is encrypted on a thread that also serves banks. The next steps are to repeat
+the pair, and then to spread the content over all nodes or pace it.
 
 ## `ledger transfers` for all banks
 

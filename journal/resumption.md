@@ -44,7 +44,22 @@ has started. So a record with a higher number may replace a file's last update, 
 | 2.0 million | 0.1 s | 2.8 s | 2.9 s | 1.3 s | 8 s |
 | 7.9 million | 0.2 s | 4.5 s | 5.8 s | 1.1 s | 29 s |
 
-The id log grows with the ledger, at 39 bytes per transfer, and is copied by the plan and by each restore. A straight line through the two rows gives 85 s for 100 million transfers. **That size has not been measured.**
+The id log grows with the ledger, at 39 bytes per transfer, and is hashed, copied and indexed by the plan and by each restore. The first two steps ran
+on one thread, and now take the files in parallel. That change was not measured by itself.
+
+Later runs, one each, on 3 cores of a busy machine:
+
+| transfers | id log | plan | slowest installation | start | whole resumption | `positions --data` | `transfers --data --bank` |
+|---|---|---|---|---|---|---|---|
+| 0.7 million | one thread | 1.3 s | 1.6 s | 1.2 s | 4.5 s | 0.9 s | 1.0 s |
+| 5.2 million | one thread | 4.0 s | 5.6 s | 1.5 s | 11.7 s | 3.6 s | 11.4 s |
+| 10.9 million | parallel | 4.5 s | 6.4 s | 1.9 s | 13.4 s | 4.3 s | 17.6 s |
+
+A straight line through the first and the last row gives 92 s for 100 million transfers. **That size has not been measured.** One attempt built the
+ledger, with 12.5 GB per node, and then hung: the script ended the load generator with SIGTERM, which its audit ignores.
+
+The reads from the nodes do not grow with the ledger. Those with `--data` do: both copy and index the id log, and `transfers` executes every block.
+For one bank it could check the stored history against that account's running hash instead, which is not built.
 
 ## A bare sequence number
 
