@@ -41,3 +41,28 @@ The four shared cores end at about 24,000/s. Beyond that, resent copies are stor
 A million entries in JSON pages, read by Python, take 6.0, 8.5 and 11.9 s against 3.4, 4.8 and 6.5 s as one CSV export. They took 9 times as long as the library. The first `local start` with 2,400 banks takes 4.1 to 4.4 s against 5.5 to 5.8 s, with the data in memory; the earlier 25 s did not recur.
 
 A million undated text ids import in 35 to 38 s. A lane acks at most 131,072 operations/s, each such id weighs 3 or 4, and a file uses one lane. 400,000 of them took 5.1 s on 2d7b256, 9.2 to 10.0 s with and without notes, and 12.7 to 13.9 s a few commits later, when the nodes' admission had changed. That last step was not bisected. Spreading a file over lanes would lift the bound, but its requests could then execute out of order.
+
+## Reading without hashing
+
+A profile of the payee's feed and camt.053 had the nodes' readers as the largest part. To return one page, a node copied each request of 500 kB five times, hashed it,
+and decoded all of its transfers. It did so once for the entries and once or twice for the details.
+
+| change | gain by itself |
+|---|---|
+| `StoredTransfers` locates a transfer in the bytes that were read, under the log's checksum | the nodes' CPU for the feed fell from 3.6 to 1.8 s, and for camt.053 from 5.1 to 2.4 s (one run each; 2.6 and 3.4 s in a second, under the profiler) |
+| the schema's children are found by name, and the XML writer scans a path or a text once | not timed apart |
+| an entry's details become JSON on the converting threads | not timed apart |
+| a cache of recent requests on the node | not built: reading and the checksum are now a small part |
+
+`benchmarks/customer_payments.py`: 100,000 payments, 4 nodes and the readers on 3 cores of a host with a load average of 80 to 120. Three alternating runs, in seconds.
+
+| | 2eb2549 | now | now, without details |
+|---|---|---|---|
+| camt.053 | 3.4, 4.0, 5.3 | 2.6, 3.6, 3.3 | 0.7, 1.0, 0.9 |
+| `/v1/credits` | 2.8, 5.6, 3.6 | 2.3, 2.9, 3.2 | 1.0, 1.1, 1.2 |
+| `/v1/messages` | 3.8, 5.7, 5.9 | 2.5, 4.1, 4.0 | 1.3, 1.5, 1.5 |
+| CSV | 2.2, 3.7, 3.9 | 2.0, 3.0, 2.5 | 0.4, 0.6, 0.6 |
+| import, which did not change | 5.4, 8.3, 7.4 | 6.3, 8.4, 7.8 | 1.2, 1.6, 1.7 |
+
+So the feeds are 2.0 to 2.8 times slower with details, and camt.053 3.6 to 4.0 times. No function but `memmove` has over 4% of what is left. An entry with details is
+about ten times as large, and f+1 nodes each send it, so the next step is one copy and f hashes, which changes the client protocol.

@@ -25,3 +25,6 @@ On loopback, with 4 nodes, two gateways and 256 callers on 4 cores of a busy hos
 | an instant one | 738, 854, 789 | 862, 1,034, 1,190 |
 
 So the target of 1 s is not shown: one run met it. At a load average of 175 to 220, p99 was 1.2 to 5.2 s. The median is two blocks plus 105 to 165 ms for both feeds, so what stands in the way is the time of a block on starved cores. It has not been run on a quiet machine.
+
+Three later runs on 3 shared cores, at a load average of 64 to 78, had a p50 of 734, 1,060 and 1,217 ms and a p99 of 1,231, 1,205 and 2,768 ms. A plain pacs.008 had a p50
+of 299 to 391 ms. None met the target, and the quiet machine was not available.

@@ -3,10 +3,10 @@
 use dimora_client::{Client, ClientError, EntrySelection, PeriodReader, Verified};
 use dimora_types::{AccountState, Currency, Direction, Outcome, Query, ReasonCode, TransferId};
 use serde::Serialize;
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::banks::BankResolver;
-use crate::details::CustomerDetails;
 use crate::resolved_entry::{ResolvedEntry, resolve_entries};
 use crate::time::format_time;
 
@@ -120,7 +120,7 @@ pub struct Entry {
     /// The customer details, with the element names of a pacs.008 transaction. The payer wrote them.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
-    pub details: Option<CustomerDetails>,
+    pub details: Option<Box<RawValue>>,
     /// Why the transfer's details cannot be shown: `details_unreadable`, `details_key_missing` or
     /// `details_pruned`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -168,7 +168,8 @@ impl From<ResolvedEntry> for Entry {
             balance: entry.balance.format(entry.currency),
             reference: entry.reference.to_string(),
             details_error: details.as_ref().err().map(|error| error.as_str()),
-            details: details.unwrap_or_default(),
+            // A page is converted on several threads, and serialized on one.
+            details: details.unwrap_or_default().map(|it| it.to_raw_json()),
             expires_at: extras.expires_at.map(format_time),
             reason: extras.reject_reason.map(|it| it.as_str()),
             iso_reason: (extras.payee_reason.map(|it| it.to_string())).or(general_reason),

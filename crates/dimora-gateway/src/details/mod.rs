@@ -10,6 +10,7 @@ use std::borrow::Cow;
 
 use dimora_types::MAX_DETAILS_BYTES;
 use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 
 use self::element::clean_group;
 pub(crate) use self::element::{Element, Group};
@@ -56,6 +57,10 @@ impl CustomerDetails {
 
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("a tree of strings is serializable")
+    }
+
+    pub(crate) fn to_raw_json(&self) -> Box<RawValue> {
+        to_raw_value(self).expect("a tree of strings is serializable")
     }
 
     /// Checks details that a caller has written, and returns their canonical JSON.
