@@ -58,8 +58,7 @@ impl Threads {
     /// runtime's other tasks are then dropped, which closes their sockets.
     ///
     /// The thread polls its sockets at most once per `wake_interval` unless it has work left or is unparked.
-    /// A wake-up
-    /// costs more than a small message does, so under load one should serve several.
+    /// A wake-up costs more than a small message does, so under load one should serve several.
     pub fn spawn_runtime(
         &mut self,
         name: &'static str,
@@ -74,7 +73,10 @@ impl Threads {
             .global_queue_interval(2)
             .on_thread_park(move || {
                 let mut next_wake_at = next_wake_at.lock();
-                thread::park_timeout(next_wake_at.saturating_duration_since(Instant::now()));
+                // Even a timeout of 0 suspends the thread, because the kernel adds its timer slack.
+                if let Some(pause) = next_wake_at.checked_duration_since(Instant::now()) {
+                    thread::park_timeout(pause);
+                }
                 *next_wake_at = Instant::now() + wake_interval;
             })
             .thread_name("read")
