@@ -1,8 +1,9 @@
 //! Counts cumulative votes on a [`Chain`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{Height, Link, MAX_NODE_COUNT, SignedStatement, Tip};
+use dimora_types::{Height, Link, MAX_NODE_COUNT, NodeId, SignedStatement, Tip};
 
 use crate::chain::Chain;
 
@@ -12,71 +13,90 @@ pub struct Vote {
     pub statement: Arc<SignedStatement>,
 }
 
-/// At most three votes are kept per node, whatever it sends.
+/// The votes of one node that are beyond the chain's tip.
 #[derive(Clone, Debug, Default)]
-struct Voter {
-    /// The newest vote that was found on the chain.
-    counted: Option<Vote>,
-    /// The oldest vote beyond the chain's tip. Without it, a node whose votes always arrive before
-    /// the elements that they name would never be counted.
-    oldest_pending: Option<Vote>,
-    newest_pending: Option<Vote>,
+struct PendingVotes {
+    /// Without it, a node whose votes always arrive before the elements that they name would never be counted.
+    oldest: Option<Vote>,
+    newest: Option<Vote>,
 }
 
+/// At most three votes are kept per node, whatever it sends.
+///
+/// Most calls find no new quorum, and run with cold caches. So they read only `heights` and `pending`.
 #[derive(Debug)]
 pub struct Tally {
-    voters: Vec<Voter>,
+    /// By node, the newest vote that was found on the chain.
+    counted: Vec<Option<Vote>>,
+    /// The heights of `counted`, or 0.
+    heights: Vec<Height>,
+    /// Only the nodes that have such votes.
+    pending: BTreeMap<NodeId, PendingVotes>,
     has_new_votes: bool,
 }
 
 impl Tally {
     pub fn new(node_count: usize) -> Self {
         Self {
-            voters: vec![Voter::default(); node_count],
+            counted: vec![None; node_count],
+            heights: vec![0; node_count],
+            pending: BTreeMap::new(),
             has_new_votes: false,
         }
     }
 
     /// Records a vote from an authentic statement that is newer than the signer's earlier ones.
     pub fn record(&mut self, tip: Tip, statement: &Arc<SignedStatement>, chain: &Chain) {
-        let voter = &mut self.voters[statement.signer().index()];
-        let vote = Some(Vote {
+        if tip.height < chain.root().height {
+            return;
+        }
+        let node = statement.signer();
+        let vote = Vote {
             tip,
             statement: statement.clone(),
-        });
+        };
         if chain.contains(tip) {
-            self.has_new_votes = true;
-            *voter = Voter {
-                counted: vote,
-                ..Voter::default()
-            };
-        } else if tip.height >= chain.root().height {
-            let previous = std::mem::replace(&mut voter.newest_pending, vote);
-            if voter.oldest_pending.is_none() {
-                voter.oldest_pending = previous;
+            self.pending.remove(&node);
+            self.count_vote(vote);
+        } else {
+            let pending = self.pending.entry(node).or_default();
+            let previous = pending.newest.replace(vote);
+            if pending.oldest.is_none() {
+                pending.oldest = previous;
             }
         }
+    }
+
+    fn count_vote(&mut self, vote: Vote) {
+        let index = vote.statement.signer().index();
+        self.heights[index] = vote.tip.height;
+        self.counted[index] = Some(vote);
+        self.has_new_votes = true;
     }
 
     /// Counts the pending votes that `chain` has reached.
     pub fn resolve_pending(&mut self, chain: &Chain) {
         let tip_height = chain.tip().height;
-        for voter in &mut self.voters {
-            self.has_new_votes |= voter.newest_pending.is_some() || voter.oldest_pending.is_some();
-            if let Some(vote) = voter
-                .newest_pending
-                .take_if(|vote| chain.contains(vote.tip))
-            {
-                *voter = Voter {
-                    counted: Some(vote),
-                    ..Voter::default()
-                };
-            } else if let Some(vote) = voter.oldest_pending.take_if(|v| v.tip.height <= tip_height)
+        let mut pending = std::mem::take(&mut self.pending);
+        self.has_new_votes |= !pending.is_empty();
+        pending.retain(|_, votes| {
+            if let Some(vote) = votes.newest.take_if(|vote| chain.contains(vote.tip)) {
+                self.count_vote(vote);
+                return false;
+            }
+            if let Some(vote) = votes.oldest.take_if(|vote| vote.tip.height <= tip_height)
                 && chain.contains(vote.tip)
             {
-                voter.counted = Some(vote);
+                self.count_vote(vote);
             }
-        }
+            true
+        });
+        self.pending = pending;
+    }
+
+    /// Returns false if [`Self::find_height`] cannot exceed `height` for `count` nodes.
+    pub fn may_exceed_height(&self, height: Height, count: usize) -> bool {
+        self.heights.iter().filter(|it| **it > height).count() >= count
     }
 
     /// Returns true if a vote may have been counted since the last call.
@@ -85,10 +105,7 @@ impl Tally {
     }
 
     fn get_votes<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = &'a Vote> {
-        let votes = self
-            .voters
-            .iter()
-            .filter_map(|voter| voter.counted.as_ref());
+        let votes = self.counted.iter().flatten();
         votes.filter(|vote| chain.contains(vote.tip))
     }
 

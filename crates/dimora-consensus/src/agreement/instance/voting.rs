@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Height, Phase, ProposalCertificate, Rank, SignedProposal, SignedStatement, Tip,
+    Cut, Height, Phase, ProposalCertificate, SignedProposal, SignedStatement, Tip,
     are_contradictory, get_rank,
 };
 
@@ -165,8 +165,7 @@ impl Instance {
         };
         let quorum = self.committee.quorum();
         // Most calls find no new quorum at all, and `is_counted` checks a key for each vote.
-        let greatest_height = tally.find_height(chain, quorum, |vote| vote.tip.height)?;
-        if !self.is_new_rank(phase, (self.view(), greatest_height)) {
+        if !tally.may_exceed_height(self.get_certified_height(phase), quorum) {
             return None;
         }
         let get_height = |vote: &Vote| if is_counted(vote) { vote.tip.height } else { 0 };
@@ -184,11 +183,17 @@ impl Instance {
         }))
     }
 
-    pub fn is_new_certificate(&self, phase: Phase, proposal: &SignedProposal) -> bool {
-        self.is_new_rank(phase, (proposal.view, proposal.height()))
+    /// Returns the height that a new certificate of `phase` in the current view must exceed.
+    fn get_certified_height(&self, phase: Phase) -> Height {
+        match (phase, get_rank(self.lock())) {
+            (Phase::Prepare, (view, height)) if view == self.view() => height,
+            (Phase::Prepare, _) => 0,
+            (Phase::Commit, _) => self.committed_height(),
+        }
     }
 
-    fn is_new_rank(&self, phase: Phase, (view, height): Rank) -> bool {
+    pub fn is_new_certificate(&self, phase: Phase, proposal: &SignedProposal) -> bool {
+        let (view, height) = (proposal.view, proposal.height());
         match phase {
             Phase::Prepare => (view, height) > get_rank(self.lock()),
             Phase::Commit => height > self.committed_height(),

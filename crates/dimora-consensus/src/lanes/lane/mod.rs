@@ -266,7 +266,9 @@ impl Lane {
 
     /// Certifies as far as the recorded acks allow, and returns whether the certified tip moved.
     pub fn certify(&mut self, committee: &Committee) -> bool {
-        if !self.acks.take_new_votes() {
+        if !self.acks.take_new_votes()
+            || !(self.acks).may_exceed_height(self.certified().height, committee.quorum())
+        {
             return false;
         }
         let stored_height = self.find_stored_height(committee);
