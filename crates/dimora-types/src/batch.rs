@@ -124,11 +124,13 @@ impl Batch {
     /// Decoding a batch computes this, so that the core's thread need not.
     pub fn banks(&self) -> &BatchBanks {
         self.banks.get_or_init(|| {
-            let submitters = self
-                .requests()
-                .iter()
-                .filter_map(|it| it.submitter().as_bank());
-            BatchBanks::new(submitters, self.requests().iter().flat_map(|it| it.banks()))
+            let mut submitters = Vec::with_capacity(self.requests().len());
+            let mut payees = Vec::with_capacity(self.requests().len() + self.transfer_count);
+            for request in self.requests() {
+                submitters.extend(request.submitter().as_bank());
+                payees.extend(request.banks());
+            }
+            BatchBanks::new(submitters.into_iter(), payees.into_iter())
         })
     }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::{HashMap, HashMapExt, HashSet};
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 
 use crate::encoding::{DecodeError, read_shared_bytes};
 use crate::keys::Signature;
@@ -21,6 +21,9 @@ use crate::limits::{MAX_BATCH_REQUEST_COUNT, MAX_PEER_MESSAGE_BYTES};
 use crate::request::SignedRequest;
 use crate::request_row::{RequestRow, SIGNATURE_BYTES, Sender};
 use crate::varint::{build_decode_error, push_varints, read_varint};
+
+/// The size of a short request with one transfer, from which the number of rows is estimated.
+const SHORT_REQUEST_BYTES: usize = 112;
 
 /// The parts of an encoded request: the two of [`SignedRequest::split_body`], and the signature.
 pub type RequestParts<'a> = (&'a [u8], &'a [u8], Signature);
@@ -108,12 +111,13 @@ impl RequestList {
     }
 
     fn parse(buffer: Arc<[u8]>, max_count: usize) -> io::Result<Self> {
-        let mut rows = Vec::new();
-        let mut senders = Vec::new();
-        let mut distinct_senders = HashSet::default();
+        let capacity = buffer.len().div_ceil(SHORT_REQUEST_BYTES).min(max_count);
+        let mut requests = Vec::with_capacity(capacity);
+        let mut senders = Vec::with_capacity(capacity);
+        let mut distinct_senders = HashSet::with_capacity(capacity);
         let mut reader = &buffer[..];
         while !reader.is_empty() {
-            if rows.len() == max_count {
+            if requests.len() == max_count {
                 let message = format!("a batch has over {max_count} requests");
                 return Err(build_decode_error(message));
             }
@@ -137,10 +141,14 @@ impl RequestList {
                 .split_off(..content_length.saturating_add(SIGNATURE_BYTES))
                 .ok_or(io::ErrorKind::UnexpectedEof)?;
             let content_range = content_offset..content_offset + content_length;
-            rows.push(RequestRow::parse(&buffer, sender, content_range)?);
+            let row = RequestRow::parse(&buffer, sender, content_range)?;
+            requests.push(SignedRequest::from_row(buffer.clone(), row));
         }
         drop(distinct_senders);
-        Ok(Self::from_rows(buffer, rows))
+        if requests.len() < capacity / 2 {
+            requests.shrink_to_fit();
+        }
+        Ok(Self { buffer, requests })
     }
 
     pub fn as_slice(&self) -> &[SignedRequest] {
