@@ -51,8 +51,8 @@ pub struct NodeConfig {
     pub link_thread_count: NonZeroUsize,
     /// Only one of the threads runs unless there is a backlog.
     pub verifier_thread_count: NonZeroUsize,
-    /// The least time between two rounds of signature checks that are not full. Larger rounds
-    /// cost less per signature.
+    /// The least time between two rounds of signature checks, which is halved once 256 wait. Larger
+    /// rounds cost less per signature.
     pub verify_interval: Duration,
     /// The least time between two polls of the control connections. The end of a group commit or of an
     /// execution wakes the core's thread at once.
@@ -102,7 +102,7 @@ impl NodeConfig {
             client_thread_count: derive_client_thread_count(socket_core_count, node_count),
             link_thread_count: derive_link_thread_count(socket_core_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),
-            verify_interval: Duration::from_millis(3),
+            verify_interval: Duration::from_millis(6),
             core_wake_interval: Duration::from_micros(1500),
             wake_interval: Duration::from_micros(500),
             consensus: derive_consensus_config(core_count, node_count),

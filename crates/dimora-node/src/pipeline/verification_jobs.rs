@@ -15,7 +15,7 @@ use dimora_service::Submission;
 use dimora_types::SignedBatch;
 
 /// The signatures that one queue contributes to a round at a time, rounded up to whole batches.
-const SHARE_SIGNATURE_COUNT: usize = 256;
+pub const SHARE_SIGNATURE_COUNT: usize = 256;
 
 /// The cost per signature falls little beyond this size, so a round this large starts at once.
 const FULL_ROUND_SIGNATURE_COUNT: usize = 1024;
@@ -33,7 +33,7 @@ pub struct Jobs {
     lanes: Vec<VecDeque<Arc<SignedBatch>>>,
     submissions: VecDeque<(Submission, Instant)>,
     signature_count: usize,
-    /// The least time between the starts of two rounds that are not full.
+    /// The least time between the starts of two small rounds. It is halved for a share of signatures.
     round_interval: Duration,
     last_round_at: Instant,
     running_round_count: usize,
@@ -66,14 +66,22 @@ impl Jobs {
     pub fn get_deadline(&self) -> Option<Instant> {
         let delay = if self.signature_count >= FULL_ROUND_SIGNATURE_COUNT {
             Duration::ZERO
+        } else if self.signature_count >= SHARE_SIGNATURE_COUNT {
+            match self.running_round_count {
+                0 => self.round_interval / 2,
+                _ => MAX_BACKLOG_DELAY,
+            }
         } else if self.signature_count > 0 && self.running_round_count == 0 {
             self.round_interval
-        } else if self.signature_count >= SHARE_SIGNATURE_COUNT {
-            MAX_BACKLOG_DELAY
         } else {
             return None;
         };
         Some(self.last_round_at + delay)
+    }
+
+    /// Returns the deadline that a single further job would get.
+    pub fn get_interval_end(&self) -> Instant {
+        self.last_round_at + self.round_interval
     }
 
     /// Returns how long the oldest submission has waited.
@@ -174,6 +182,20 @@ pub(super) mod tests {
         assert_eq!(jobs.start_round(start + INTERVAL).batches.len(), 1);
         jobs.finish_round();
         assert_eq!(jobs.get_deadline(), None);
+    }
+
+    #[test]
+    fn share_of_signatures_halves_the_interval() {
+        let start = Instant::now();
+        let mut jobs = Jobs::new(4, INTERVAL, start);
+        let deadlines = [255, 1].map(|request_count| {
+            jobs.push_batch(create_batch(1, request_count));
+            jobs.get_deadline()
+        });
+        assert_eq!(
+            deadlines,
+            [start + INTERVAL, start + INTERVAL / 2].map(Some)
+        );
     }
 
     #[test]

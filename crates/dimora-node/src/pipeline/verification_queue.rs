@@ -21,6 +21,8 @@ struct State {
     jobs: Jobs,
     /// What each idle thread waits on.
     idle_threads: Vec<Arc<Condvar>>,
+    /// When the top thread wakes without a signal.
+    wake_at: Option<Instant>,
     is_closed: bool,
 }
 
@@ -29,6 +31,7 @@ impl VerificationQueue {
         let state = State {
             jobs: Jobs::new(lane_count, round_interval, Instant::now()),
             idle_threads: Vec::new(),
+            wake_at: None,
             is_closed: false,
         };
         Self {
@@ -47,11 +50,8 @@ impl VerificationQueue {
 
     fn push_jobs(&self, push: impl FnOnce(&mut Jobs)) {
         let mut state = self.state.lock();
-        let previous_deadline = state.jobs.get_deadline();
         push(&mut state.jobs);
-        if state.jobs.get_deadline() != previous_deadline {
-            state.wake_top_thread();
-        }
+        state.wake_top_thread();
     }
 
     pub fn close(&self) {
@@ -69,23 +69,29 @@ impl VerificationQueue {
         state.idle_threads.push(signal.clone());
         while !state.is_closed {
             let is_top = (state.idle_threads.last()).is_some_and(|top| Arc::ptr_eq(top, &signal));
-            let Some(deadline) = state.jobs.get_deadline().filter(|_| is_top) else {
+            if !is_top {
                 signal.wait(&mut state);
                 continue;
-            };
+            }
             let now = Instant::now();
-            if now < deadline {
-                signal.wait_until(&mut state, deadline);
+            let deadline = state.jobs.get_deadline();
+            if deadline.is_none_or(|deadline| now < deadline) {
+                // A job is likely to arrive within the interval, and then needs no wake-up of its own.
+                let interval_end = Some(state.jobs.get_interval_end()).filter(|end| now < *end);
+                state.wake_at = deadline.or(interval_end);
+                match state.wake_at {
+                    Some(wake_at) => _ = signal.wait_until(&mut state, wake_at),
+                    None => signal.wait(&mut state),
+                }
                 continue;
             }
             state.idle_threads.pop();
+            state.wake_at = None;
             let round = state.jobs.start_round(now);
             let delay = state.jobs.get_admission_delay(now);
             self.admission_delay_ms
                 .set_usage(delay.as_millis() as usize);
-            if state.jobs.get_deadline().is_some() {
-                state.wake_top_thread();
-            }
+            state.wake_top_thread();
             MutexGuard::unlocked(&mut state, || verify(round));
             state.jobs.finish_round();
             state.idle_threads.push(signal.clone());
@@ -94,8 +100,13 @@ impl VerificationQueue {
 }
 
 impl State {
-    fn wake_top_thread(&self) {
-        if let Some(signal) = self.idle_threads.last() {
+    /// Does nothing if the thread wakes in time for the next round anyway.
+    fn wake_top_thread(&mut self) {
+        if let Some(deadline) = self.jobs.get_deadline()
+            && self.wake_at.is_none_or(|wake_at| deadline < wake_at)
+            && let Some(signal) = self.idle_threads.last()
+        {
+            self.wake_at = Some(deadline);
             signal.notify_one();
         }
     }
