@@ -55,7 +55,7 @@ pub struct NodeConfig {
     /// rounds cost less per signature.
     pub verify_interval: Duration,
     /// The least time between two polls of the control connections. The end of a group commit or of an
-    /// execution wakes the core's thread at once.
+    /// execution, a large batch and a large round of signature checks wake the core's thread at once.
     pub core_wake_interval: Duration,
     /// The least time between two wake-ups of a `links` thread. Those that serve the banks wait twice as
     /// long, or four times if there are several.
@@ -103,7 +103,7 @@ impl NodeConfig {
             link_thread_count: derive_link_thread_count(socket_core_count),
             verifier_thread_count: derive_verifier_thread_count(core_count),
             verify_interval: Duration::from_millis(6),
-            core_wake_interval: Duration::from_micros(1500),
+            core_wake_interval: derive_core_wake_interval(node_count),
             wake_interval: Duration::from_micros(500),
             consensus: derive_consensus_config(core_count, node_count),
             storage: stagger_checkpoints(node, node_count),
@@ -112,6 +112,12 @@ impl NodeConfig {
             scrub_bytes_per_s: 32 << 20,
         })
     }
+}
+
+/// The more peers there are, the more messages share one poll (journal/cost-per-message.md).
+fn derive_core_wake_interval(node_count: usize) -> Duration {
+    let peer_count = node_count as u32 - 1;
+    Duration::from_micros(250) * peer_count.clamp(6, 12)
 }
 
 /// Stops at 8 cores, for which the limits exceed what a node can execute.

@@ -97,7 +97,7 @@ impl Context {
         let _ = self.core_events.send(event);
     }
 
-    /// Ends the pause between two of the core's polls, for an event that votes or replies wait for.
+    /// Ends the pause between two of the core's polls, for an event that votes or replies wait for, or a large one.
     pub fn wake_core(&self) {
         if let Some(thread) = self.core_thread.get() {
             thread.unpark();

@@ -26,6 +26,9 @@ use crate::pipeline::CoreEvent;
 /// leaves the peer a small fraction of its share.
 const INVALID_MESSAGE_PENALTY: Duration = Duration::from_millis(20);
 
+/// A wake-up of the core costs little beside a batch of this size, so it need not wait for the next poll.
+const MIN_WAKING_FRAME_BYTES: usize = 32 << 10;
+
 /// It is long, because a closed control connection tells the watchdog that the peer is unreachable,
 /// and a paused master primary must be judged by the rules that have a cooldown (P4).
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -187,6 +190,9 @@ impl InboundLink {
                     _window_permit,
                 };
                 self.context.send_to_core(CoreEvent::Message(delivery));
+                if frame.len() >= MIN_WAKING_FRAME_BYTES {
+                    self.context.wake_core();
+                }
             }
         }
     }

@@ -13,7 +13,7 @@ use dimora_types::{Digest, Refusal, SignedRequest};
 
 use super::CoreEvent;
 use super::simd_verifier::{SignatureCheck, verify_signatures};
-use super::verification_jobs::Round;
+use super::verification_jobs::{Round, SHARE_SIGNATURE_COUNT};
 use super::verification_queue::VerificationQueue;
 use crate::banks::Shards;
 use crate::config::NodeConfig;
@@ -77,6 +77,9 @@ fn verify_round(context: &Context, shards: &Shards, round: Round) {
     for batch in round.batches {
         let is_valid = is_round_valid || batch.verify_requests(era_id);
         context.send_input(Input::BatchVerified { batch, is_valid });
+    }
+    if signature_count >= SHARE_SIGNATURE_COUNT {
+        context.wake_core();
     }
 }
 
