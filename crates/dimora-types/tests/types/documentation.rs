@@ -12,19 +12,7 @@ fn read_page(name: &str) -> String {
 }
 
 fn read_vectors() -> BTreeMap<String, String> {
-    let page = read_page("wire-format.md");
-    let block = page
-        .split("```vectors\n")
-        .nth(1)
-        .unwrap()
-        .split("```")
-        .next()
-        .unwrap();
-    let joined = block.replace("\n  ", "");
-    let pairs = joined.lines().map(|line| line.split_once(':').unwrap());
-    pairs
-        .map(|(name, digits)| (name.to_owned(), digits.to_owned()))
-        .collect()
+    toml::from_str(&read_page("wire-format-vectors.toml")).unwrap()
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The cluster and the transfer of the test vectors in docs/wire-format.md.
+//! The cluster and the transfer of the test vectors in docs/wire-format-vectors.toml.
 
 use dimora_types::*;
 
