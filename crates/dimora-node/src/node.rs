@@ -27,7 +27,7 @@ use crate::maintenance::{spawn_maintenance, spawn_snapshot_fetcher, spawn_state_
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, LinkThreads, OutboundLinks};
 use crate::pipeline::{
-    Clock, Driver, VerificationQueue, Verifier, spawn_committer, spawn_executor,
+    Clock, Driver, Inspector, VerificationQueue, Verifier, spawn_committer, spawn_executor,
 };
 use crate::updates::{KnownUpdates, UpdateService, load_updates};
 
@@ -183,7 +183,7 @@ impl Node {
             &config,
             shards.clone(),
             store.reader.clone(),
-            executor.create_inspector(),
+            Inspector::new(&executor),
             hooks.response_filter,
         );
         let inbound = InboundLinks::new(&context, &outbound);

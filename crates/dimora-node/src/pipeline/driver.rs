@@ -9,7 +9,7 @@ use dimora_types::PeerMessage;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::committer::Committer;
-use super::executor::BlockQueue;
+use super::preparation::BlockQueue;
 use super::{Clock, CoreEvent, Verifier};
 use crate::banks::{ReceiptDispatcher, Shards};
 use crate::context::Context;
@@ -122,7 +122,12 @@ impl Driver {
                     }
                     self.outbound.send(&envelope);
                 }
-                Effect::Persist { writes, then_send } => self.committer.persist(writes, then_send),
+                Effect::Persist { writes, then_send } => {
+                    if let Some(block) = writes.blocks.first() {
+                        self.executor.prepare_early(block);
+                    }
+                    self.committer.persist(writes, then_send);
+                }
                 Effect::VerifyBatch(batch) => self.verifier.queue().push_batch(batch),
                 Effect::Execute(block) => self.executor.push(block),
                 Effect::Certified(certificate) => self.receipts.record_certificate(certificate),

@@ -3,17 +3,15 @@
 //! `prepare` computes fingerprints and probes the id indexes, `execute` changes the accounts, and `seal`
 //! computes the hashes of the header. A block can be in each of them at a time.
 
-use std::convert::Infallible;
 use std::iter::repeat_n;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use dimora_storage::{BlockPreparer, Deferred, ExecutedBlock, Executor, Preparation, StorageError};
-use dimora_types::Block;
-use parking_lot::Mutex;
+use dimora_storage::{Deferred, ExecutedBlock, Executor, Preparation, StorageError};
 use tokio_util::sync::CancellationToken;
 
-use super::{CoreEvent, Inspector};
+use super::CoreEvent;
+use super::preparation::{BlockQueue, Job, create_queue, prepare_blocks};
 use crate::context::Context;
 use crate::entry_watch::ChangedCounts;
 use crate::error::NodeError;
@@ -31,23 +29,6 @@ const PREPARE_THREAD_COUNT: usize = 2;
 /// A thread waits once this many of its results wait for the next thread.
 const STAGE_QUEUE_LENGTH: usize = 4;
 
-/// The core stops acking and delivering while execution is behind, which bounds the queue.
-/// Dropping this handle writes a checkpoint and ends the threads.
-pub struct BlockQueue(Arc<mpsc::Sender<Job>>);
-
-/// `B` is the block as the receiving thread takes it.
-pub(super) enum Job<B = Arc<Block>> {
-    /// A block, and the time at which it was queued.
-    Execute(B, Instant),
-    Inspect(Box<dyn FnOnce(&mut Executor) + Send>),
-}
-
-struct UnpreparedJobs {
-    jobs: mpsc::Receiver<Job>,
-    /// Disconnects once the job that was taken last has been passed on, which keeps the jobs in order.
-    last_job_end: mpsc::Receiver<Infallible>,
-}
-
 struct AppliedBlock {
     result: Deferred<ExecutedBlock>,
     /// It is dropped on the last thread, so that the serial one frees nothing.
@@ -56,35 +37,22 @@ struct AppliedBlock {
     started_at: Instant,
 }
 
-impl BlockQueue {
-    pub fn push(&self, block: Arc<Block>) {
-        // The thread has ended only if the node is stopping.
-        let _ = self.0.send(Job::Execute(block, Instant::now()));
-    }
-
-    pub fn create_inspector(&self) -> Inspector {
-        Inspector::new(&self.0)
-    }
-}
-
 pub fn spawn_executor(
     threads: &mut Threads,
     context: &Arc<Context>,
     mut executor: Executor,
     ledger_marker: Option<LedgerMarker>,
 ) -> Result<BlockQueue, NodeError> {
-    let (sender, jobs) = mpsc::channel();
+    let (queue, tasks) = create_queue();
     let (prepared_sender, prepared_jobs) = mpsc::sync_channel(STAGE_QUEUE_LENGTH);
     let (applied_sender, applied_blocks) = mpsc::sync_channel(STAGE_QUEUE_LENGTH);
     let signal = threads.stop_signal().clone();
     executor.set_cancellation(move || signal.is_cancelled());
 
-    let (_, last_job_end) = mpsc::channel();
-    let jobs = Arc::new(Mutex::new(UnpreparedJobs { jobs, last_job_end }));
     for sender in repeat_n(prepared_sender, PREPARE_THREAD_COUNT) {
-        let (preparer, jobs) = (executor.get_preparer(), jobs.clone());
+        let (preparer, tasks) = (executor.get_preparer(), tasks.clone());
         threads.spawn("prepare", move || {
-            prepare_blocks(&preparer, &jobs, &sender);
+            prepare_blocks(&preparer, &tasks, &sender);
             Ok(())
         })?;
     }
@@ -106,31 +74,7 @@ pub fn spawn_executor(
         }
         Ok(())
     })?;
-    Ok(BlockQueue(Arc::new(sender)))
-}
-
-fn prepare_blocks(
-    preparer: &BlockPreparer,
-    jobs: &Mutex<UnpreparedJobs>,
-    sender: &mpsc::SyncSender<Job<Box<Preparation>>>,
-) {
-    loop {
-        let (_own_job_end, end_receiver) = mpsc::channel();
-        let mut queue = jobs.lock();
-        let Ok(job) = queue.jobs.recv() else { return };
-        let previous_job_end = std::mem::replace(&mut queue.last_job_end, end_receiver);
-        drop(queue);
-        let prepared = match job {
-            Job::Execute(block, queued_at) => {
-                Job::Execute(Box::new(preparer.prepare_block(&block)), queued_at)
-            }
-            Job::Inspect(read) => Job::Inspect(read),
-        };
-        let Err(mpsc::RecvError) = previous_job_end.recv();
-        if sender.send(prepared).is_err() {
-            return;
-        }
-    }
+    Ok(queue)
 }
 
 struct SerialStage {

@@ -9,7 +9,7 @@ use dimora_storage::Executor;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use super::executor::Job;
+use super::preparation::{BlockQueue, Job, Task};
 
 /// The pause after a read, as a multiple of its duration.
 const PAUSE_FACTOR: u32 = 4;
@@ -17,15 +17,15 @@ const PAUSE_FACTOR: u32 = 4;
 #[derive(Clone)]
 pub struct Inspector {
     /// It is weak, because the thread ends when the driver drops its sender.
-    jobs: Weak<mpsc::Sender<Job>>,
+    tasks: Weak<mpsc::Sender<Task>>,
     /// The earliest start of the next read.
     next_start: Arc<Mutex<Instant>>,
 }
 
 impl Inspector {
-    pub(super) fn new(jobs: &Arc<mpsc::Sender<Job>>) -> Self {
+    pub fn new(queue: &BlockQueue) -> Self {
         Self {
-            jobs: Arc::downgrade(jobs),
+            tasks: Arc::downgrade(&queue.tasks),
             next_start: Arc::new(Mutex::new(Instant::now())),
         }
     }
@@ -45,7 +45,7 @@ impl Inspector {
             *next_start = Instant::now() + PAUSE_FACTOR * started_at.elapsed();
             let _ = sender.send(result);
         }));
-        self.jobs.upgrade()?.send(job).ok()?;
+        self.tasks.upgrade()?.send(Task::PassJob(job)).ok()?;
         receiver.await.ok()
     }
 }

@@ -4,6 +4,7 @@ mod committer;
 mod driver;
 mod executor;
 mod inspector;
+mod preparation;
 mod simd_verifier;
 mod verification_jobs;
 mod verification_queue;
