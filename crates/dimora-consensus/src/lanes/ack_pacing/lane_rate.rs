@@ -31,7 +31,7 @@ const DOUBLING_TIME: Duration = Duration::from_millis(250);
 /// The limit is at least this multiple of the rate that is exempt from it.
 const EXEMPT_RATE_FACTOR: f64 = 1.25;
 
-/// Without a queue, the limit may grow to this multiple of a correct lane's recent rate.
+/// Without a queue, the limit may grow to this multiple of a correct lane's rate.
 const UNCONGESTED_RATE_FACTOR: f64 = 1.5;
 
 /// Lanes without credit raise the limit by a quarter per period, and by a tenth while writes are late.
@@ -100,6 +100,18 @@ impl LaneRate {
         account.recent_rate > self.exempt_limit && account.credit > -max_debt
     }
 
+    /// Call it instead of [`Self::update_limit`] while this node lacks a quorum. Certificates are then late
+    /// and all lanes idle, which is no queue, and the backlog will need the greatest limit at once.
+    pub fn record_outage(&mut self, uptime: Duration) {
+        *self = Self {
+            limit: self.limit.max(self.get_max_limit()),
+            exempt_limit: self.exempt_limit,
+            sampled_at: uptime,
+            period_started_at: uptime,
+            ..Self::new(self.min_limit)
+        };
+    }
+
     pub fn record_late_write(&mut self) {
         self.is_disk_late = true;
     }
@@ -121,8 +133,9 @@ impl LaneRate {
         let period = uptime - self.period_started_at;
         if period >= PERIOD {
             let rates = accounts.iter_mut().map(|it| it.finish_period(period));
-            let greatest_rate = rates.fold(0.0, f64::max);
-            let correct_rate = find_correct_rate(accounts.iter().map(|it| it.recent_rate));
+            let rates: Vec<_> = rates.collect();
+            let greatest_rate = rates.iter().copied().fold(0.0, f64::max);
+            let correct_rate = find_correct_rate(rates.into_iter());
             let exempt_rate = self.find_exempt_rate(accounts, own_index);
             let has_busy_lane =
                 greatest_rate > self.min_limit || accounts.iter().any(|it| !it.has_credit());

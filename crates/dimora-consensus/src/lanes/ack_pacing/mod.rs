@@ -57,6 +57,8 @@ pub struct AckPacer {
     pub executor: ExecutorRate,
     lane_rate: LaneRate,
     protected_rate: f64,
+    /// The uptime at which this node last lacked a quorum.
+    outage_ended_at: Duration,
     updated_at: Duration,
 }
 
@@ -67,6 +69,7 @@ impl AckPacer {
             executor: ExecutorRate::new(min_rate / 2.0, min_rate * MAX_LIMIT_MULTIPLE),
             lane_rate: LaneRate::new(min_rate / config.lane_budget_multiple as f64),
             protected_rate: 0.0,
+            outage_ended_at: Duration::ZERO,
             updated_at: Duration::ZERO,
         }
     }
@@ -96,6 +99,7 @@ impl AckPacer {
         // No peer can lengthen a write but by its batches, so only a slow disk gets an allowance for it.
         let write_allowance = DELAY_ALLOWANCE.min(backlog.write_baseline * 2);
         let delay = (backlog.certificate_delay)
+            .min(uptime - self.outage_ended_at)
             .max(self.executor.estimate_duration(queued_count))
             .saturating_sub(DELAY_ALLOWANCE)
             .max(backlog.write_delay.saturating_sub(write_allowance));
@@ -104,7 +108,12 @@ impl AckPacer {
         }
         let accounts = lanes.iter_mut().map(|lane| &mut lane.pacing.rate_account);
         let mut accounts: Vec<_> = accounts.collect();
-        (self.lane_rate).update_limit(&mut accounts, env.node.index(), delay, uptime);
+        if env.has_quorum {
+            (self.lane_rate).update_limit(&mut accounts, env.node.index(), delay, uptime);
+        } else {
+            self.outage_ended_at = uptime;
+            self.lane_rate.record_outage(uptime);
+        }
         self.lane_rate.cap_limit(total_rate);
         self.protected_rate = compute_protected_rate(&accounts, env.node.index());
         self.refill_accounts(&mut accounts, total_rate, uptime);
