@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::dialer::Endpoint;
 use crate::hello::Channel;
@@ -20,6 +20,9 @@ use crate::tcp_statistics::TcpAddresses;
 
 /// Every address of a host name is dialled within this time, however many drop their packets.
 const DIAL_SPAN: Duration = Duration::from_millis(300);
+
+/// TCP repeats an unanswered request after 1 s or more, so a node also makes a new one this often.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(300);
 
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
@@ -48,15 +51,32 @@ pub trait Connector: Send + Sync + 'static {
 pub struct TcpConnector;
 
 impl Connector for TcpConnector {
-    fn connect<'a>(&'a self, endpoint: &'a Endpoint, _channel: Channel) -> ConnectFuture<'a> {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
         Box::pin(async move {
             let mut addresses = resolve_address(&endpoint.address).await?;
             // An address that accepts and then fails the handshake must not win every attempt.
             addresses.shuffle(&mut rand::rng());
-            let stream = connect_any(&addresses).await?;
+            let stream = tokio::select! {
+                biased;
+                result = connect_any(&addresses) => result?,
+                stream = redial(&addresses), if channel != Channel::Client => stream,
+            };
             set_tcp_options(&stream)?;
             Ok(Box::new(stream) as BoxedStream)
         })
+    }
+}
+
+/// Makes one attempt per `REDIAL_INTERVAL`, so that a link returns soon after a partition. It never fails,
+/// since it runs beside an attempt without a timeout.
+async fn redial(addresses: &[SocketAddr]) -> TcpStream {
+    sleep(REDIAL_INTERVAL).await;
+    loop {
+        let deadline = Instant::now() + REDIAL_INTERVAL;
+        match timeout_at(deadline, connect_any(addresses)).await {
+            Ok(Ok(stream)) => return stream,
+            _ => sleep_until(deadline).await,
+        }
     }
 }
 

@@ -19,6 +19,8 @@ pub struct TcpStatistics {
     /// The segments with data, retransmissions included.
     pub sent_segment_count: u32,
     pub retransmitted_segment_count: u32,
+    /// The retransmission timeouts since the last acknowledgement. Each doubles the time to the next.
+    pub timeout_count: u8,
     pub congestion_control: String,
 }
 
@@ -35,6 +37,7 @@ impl TcpAddresses {
                     statistics.round_trip = Duration::from_micros(info.rtt.into());
                     statistics.sent_segment_count = info.data_segs_out;
                     statistics.retransmitted_segment_count = info.total_retrans;
+                    statistics.timeout_count = info.retransmits;
                 }
                 Nla::Congestion(name) => statistics.congestion_control = name,
                 _ => {}

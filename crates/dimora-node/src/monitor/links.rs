@@ -39,17 +39,20 @@ impl PeerLink {
 }
 
 impl LinkMonitor {
-    /// Samples a connection to `peer` until the future is dropped. `addresses` is `None` unless it uses TCP.
+    /// Samples a connection to `peer` until the future is dropped, and passes each sample to `inspect_sample`.
+    /// `addresses` is `None` unless it uses TCP.
     pub async fn sample_connection<Never>(
         &self,
         peer: NodeId,
         channel: Channel,
         addresses: Option<TcpAddresses>,
+        inspect_sample: impl Fn(&TcpStatistics),
     ) -> Never {
         let mut previous = TcpStatistics::default();
         loop {
             if let Some(Ok(current)) = addresses.map(TcpAddresses::read_statistics) {
                 self.record_sample(peer, channel, &previous, &current, Instant::now());
+                inspect_sample(&current);
                 previous = current;
             }
             tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -127,6 +130,7 @@ mod tests {
             round_trip: Duration::from_millis(round_trip_ms),
             sent_segment_count: sent,
             retransmitted_segment_count: retransmitted,
+            timeout_count: 0,
             congestion_control: "bbr".to_owned(),
         }
     }

@@ -16,6 +16,8 @@ pub enum LinkError {
     PeerChanged,
     #[error("the peer has started striping without opening every stripe")]
     MissingStripe,
+    #[error("the peer's host has stopped acknowledging packets")]
+    Stalled,
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error("the peer has been silent for {0:.0?}")]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Envelope, Recipient};
 use dimora_transport::{
-    Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter, StripedWriter,
+    Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter, StripedWriter, TcpStatistics,
 };
 use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, encode};
 use tokio::sync::{Notify, oneshot};
@@ -33,7 +33,11 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 /// After a partition, TCP's exponential back-off would keep a connection idle for about as long as
-/// the partition lasted. A new connection works at once.
+/// the partition lasted, whereas a new connection works at once. So one is dialled after this many
+/// retransmission timeouts, or about 2 s. The host of a paused peer still acknowledges packets.
+const MAX_TIMEOUT_COUNT: u8 = 3;
+
+/// For a connection through a proxy, or without TCP's figures.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct OutboundLinks(Vec<Arc<OutboundLink>>);
@@ -108,14 +112,19 @@ impl OutboundLink {
     async fn run(self: Arc<Self>, dialer: Dialer) {
         let mut reconnect_delay = MIN_RECONNECT_DELAY;
         let mut logged_cause = String::new();
+        // It stays open until its successor has replaced it, or the peer could see this node as unreachable.
+        let mut stalled_writer = None;
         loop {
             let endpoints = self.context.list_endpoints(self.peer);
             let endpoint = &endpoints[0];
-            let error = match self.connect(&dialer, &endpoints, &mut logged_cause).await {
+            let result = self.connect(&dialer, &endpoints, &mut logged_cause).await;
+            drop(stalled_writer.take());
+            let error = match result {
                 Err(error) => error,
                 Ok(connection) => {
                     let connected_at = Instant::now();
-                    let Err(error) = self.use_connection(&dialer, connection, endpoint).await;
+                    let (error, writer) = self.use_connection(&dialer, connection, endpoint).await;
+                    stalled_writer = matches!(error, LinkError::Stalled).then_some(writer);
                     if connected_at.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
                         logged_cause.clear();
@@ -169,7 +178,7 @@ impl OutboundLink {
         dialer: &Dialer,
         connection: Connection,
         endpoint: &Endpoint,
-    ) -> Result<Infallible, LinkError> {
+    ) -> (LinkError, StripedWriter) {
         // A link that works outlives a new address, which may be mistyped.
         let is_changed = |spec: &NodeSpec| spec.public_key != endpoint.key;
         let silence = SilenceTimer::default();
@@ -177,28 +186,36 @@ impl OutboundLink {
         (self.context.repair_inbox).set_round_trip(self.peer, connection.round_trip);
         let links = &self.context.metrics.links;
         let (stripe_sender, stripes) = oneshot::channel();
-        tokio::select! {
-            result = self.write_frames(connection.writer, stripes) => result,
+        let mut writer = StripedWriter::new(connection.writer);
+        let stall_signal = Notify::new();
+        let detect_stall = |sample: &TcpStatistics| {
+            if sample.timeout_count >= MAX_TIMEOUT_COUNT {
+                stall_signal.notify_one();
+            }
+        };
+        let Err(error) = tokio::select! {
+            result = self.write_frames(&mut writer, stripes) => result,
             never = provide_stripes(&self.context, dialer, self.peer, self.channel, stripe_sender) => match never {},
             result = read_keep_alives(connection.reader, &silence) => result,
             error = silence.wait_for_silence(silence_timeout) => Err(error),
             never = self.queue_keep_alives() => never,
-            never = links.sample_connection(self.peer, self.channel, connection.tcp_addresses) => never,
+            never = links.sample_connection(self.peer, self.channel, connection.tcp_addresses, detect_stall) => never,
+            () = stall_signal.notified() => Err(LinkError::Stalled),
             () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
-        }
+        };
+        (error, writer)
     }
 
     async fn write_frames(
         &self,
-        writer: FrameWriter,
+        writer: &mut StripedWriter,
         mut stripes: oneshot::Receiver<Vec<FrameWriter>>,
     ) -> Result<Infallible, LinkError> {
-        let mut writer = StripedWriter::new(writer);
         loop {
             if let Ok(writers) = stripes.try_recv() {
                 writer.start_striping(writers);
             }
-            self.queue.fill_writer(&mut writer).await;
+            self.queue.fill_writer(writer).await;
             self.context
                 .metrics
                 .peer_sent_bytes

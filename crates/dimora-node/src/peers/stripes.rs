@@ -61,7 +61,7 @@ pub async fn provide_stripes(
     for (index, connection) in (1..).zip(connections) {
         writers.push(connection.writer);
         let stripe = channel.get_stripe(index);
-        samplers.push(links.sample_connection(peer, stripe, connection.tcp_addresses));
+        samplers.push(links.sample_connection(peer, stripe, connection.tcp_addresses, |_| {}));
     }
     // The receiver ends only together with this future.
     let _ = sender.send(writers);

@@ -16,10 +16,39 @@ fn can_create_tun_devices() -> bool {
 /// Returns the report, or `None` on a host without namespaces, which must refuse the run.
 fn run_with_packets(fixture: &Fixture) -> Option<serde_json::Value> {
     if can_create_tun_devices() {
-        return Some(fixture.run_scenario("", 0));
+        return Some(fixture.run_scenario("--dir run", 0));
     }
     assert_cannot_run(&fixture.run_command("run scenario.toml"), "need");
     None
+}
+
+fn read_first_node_log(fixture: &Fixture) -> String {
+    std::fs::read_to_string(fixture.get_path("run/node-0/node.log")).unwrap()
+}
+
+#[test]
+fn lossy_links_without_bbr_add_connections_and_lose_no_transfer() {
+    let keys =
+        "network = { nodes_per_region = [4], rtt_ms = [[20]], loss_percent = 3, lacks_bbr = true }";
+    let fixture = Fixture::new(6, keys, "");
+    let Some(report) = run_with_packets(&fixture) else {
+        return;
+    };
+    assert_eq!(report["transfers"]["unanswered"], 0);
+    let log = read_first_node_log(&fixture);
+    assert!(log.contains("so it uses several connections"), "{log}");
+    assert!(!log.contains("without opening every stripe"), "{log}");
+}
+
+#[test]
+fn connection_in_back_off_is_replaced() {
+    let keys =
+        "event = [{ at_s = 0, until_s = 3, kind = 'link', nodes = 'all', loss_percent = 100 }]";
+    let fixture = Fixture::new(4, keys, "");
+    if run_with_packets(&fixture).is_some() {
+        let log = read_first_node_log(&fixture);
+        assert!(log.contains("has stopped acknowledging packets"), "{log}");
+    }
 }
 
 #[test]
