@@ -74,6 +74,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 
 - [Transport: raw keys, two one-way connections, and timeouts](transport.md)
 - [Lossy links: BBR per socket](lossy-links.md)
+- [A link after a partition](tcp-back-off.md)
 - [The links' round trip, loss and congestion control](link-statistics.md)
 
 ## The ledger

@@ -45,3 +45,19 @@ A multiple of a correct lane has to stay, since nothing tells a hostile lane fro
 
 By reading, the bound had a gap. A node paid only for the batches that it acked, and a certificate needs f+1 of the 2f+1 correct nodes, so an owner could use their credits in turn, for up to 1.8 times the limit.
 A lane above the exempt rate now pays for every delivered batch. A simulated owner that only rotated its receivers gained nothing even before (132,000/s), because the others fetched the batch and acked it too. It would have to time its batches.
+
+## An outage is no queue
+
+Without a quorum the own certificates are late and all lanes idle. The limit took the first for a queue, and followed the lanes' mean rates down, to half of their former load after 3 s. It then grew by a quarter
+per period, so the backlog drained at a third of the capacity for 2 s, and part of it met the next outage. Now the loss of a quorum restores the greatest limit, and a certificate's delay counts from the quorum's return.
+
+Simulated with the production client: no quorum for 3 s in every 6, twice, at a third of the capacity.
+
+| longest wait, s | before | after |
+|---|---|---|
+| 4 nodes, 500,000 batched transfers/s, two seeds | 8.3, 9.1 | 4.5, 4.1 |
+| 4 nodes, 66,000/s | 5.3 | 4.1 |
+| 13 nodes, 150,000/s | not run | 4.9 |
+
+The older simulations missed it, because their lanes stay below the least limit. Stale messages and redials were not the cause: through the testbed's relay, receipts resume 0.3 to 0.5 s after a partition.
+[Real packets](tcp-back-off.md) add more.

@@ -8,6 +8,8 @@ use dimora_types::{LinkStatus, NodeId};
 use parking_lot::Mutex;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// While a connection is in its back-off, which may end it.
+const BACK_OFF_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A link whose control connection has had no sample for this long is not listed.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 /// The weight of a segment in the loss ratio falls to 1/e in this time.
@@ -55,7 +57,11 @@ impl LinkMonitor {
                 inspect_sample(&current);
                 previous = current;
             }
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let interval = match previous.timeout_count {
+                0 => SAMPLE_INTERVAL,
+                _ => BACK_OFF_SAMPLE_INTERVAL,
+            };
+            tokio::time::sleep(interval).await;
         }
     }
 
