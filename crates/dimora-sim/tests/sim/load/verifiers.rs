@@ -130,25 +130,35 @@ fn punctual_verifiers_get_no_substitute() -> TestResult {
     Ok(())
 }
 
-/// Of the peers only node 2 finishes checks. It is the substitute for node 1 in lane 0, and always has
-/// more than 512 signatures of lane 1 outstanding.
-#[test]
-fn busy_node_substitutes_for_a_hostile_verifier() -> TestResult {
+/// Of the peers only node 2 finishes checks, each after `check_delay`. It is the substitute for node 1 in
+/// lane 0, and always has more than 512 signatures of lane 1 outstanding. Returns the most that this adds to a wait.
+fn measure_delay_by_a_hostile_verifier(check_delay: Duration) -> Result<Duration, Violation> {
     let mut simulation = Simulation::new(SimulationConfig::new(1, 4).with_interval(from_ms(10)));
     simulation.check_progress(from_s(5))?;
     let usual_wait = measure_mean_wait(&mut simulation, NodeId(0))?;
     for node in [1, 3].map(NodeId) {
         delay_checks(&simulation, node, from_s(60));
     }
-    delay_checks(&simulation, NodeId(2), from_ms(15));
+    delay_checks(&simulation, NodeId(2), check_delay);
     simulation.mark_faulty(NodeId(1));
     add_behavior(&simulation, NodeId(1), FillLane(600));
     simulation.run_for(from_ms(100))?;
-    let waits = measure_waits(&mut simulation, NodeId(0), 2)?;
-    assert!(
-        waits[0] < usual_wait + from_ms(250),
-        "{waits:?} against {usual_wait:?}"
-    );
+    let waits = measure_waits(&mut simulation, NodeId(0), 6)?;
+    Ok(waits.iter().max().unwrap().saturating_sub(usual_wait))
+}
+
+#[test]
+fn busy_node_substitutes_for_a_hostile_verifier() -> TestResult {
+    let delay = measure_delay_by_a_hostile_verifier(from_ms(15))?;
+    assert!(delay < from_ms(250), "{delay:?}");
+    Ok(())
+}
+
+/// That is the timeout of 1 s, a tick and the check.
+#[test]
+fn node_with_a_backlog_substitutes_for_a_hostile_verifier_after_a_second() -> TestResult {
+    let delay = measure_delay_by_a_hostile_verifier(from_ms(80))?;
+    assert!(delay < from_ms(1200), "{delay:?}");
     Ok(())
 }
 

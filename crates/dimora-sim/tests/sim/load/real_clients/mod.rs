@@ -1,6 +1,7 @@
 //! Overload and outages with the production dispatcher and service.
 
 mod busy_banks;
+mod busy_lanes;
 pub mod fixture;
 mod full_lanes;
 pub mod outages;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dimora_dispatch::DispatchError;
 use dimora_sim::adversary::{BehaviorSpec, Targets};
-use dimora_sim::{CrashKind, Fault, RealBanks, Simulation, SimulationConfig, Violation};
+use dimora_sim::{CrashKind, Fault, Simulation, Violation};
 use dimora_types::{BankId, NodeId};
 
 use super::fixture::*;
@@ -28,7 +28,7 @@ fn start_limited_cluster(
     Ok(simulation)
 }
 
-fn build_partition() -> Fault {
+pub fn build_partition() -> Fault {
     Fault::Partition {
         sides: vec![vec![NodeId(0), NodeId(1)], vec![NodeId(2), NodeId(3)]],
     }
@@ -133,30 +133,6 @@ fn backlog_of_a_flapping_partition_does_not_accumulate() -> TestResult {
     let wait = simulation.get_longest_wait();
     assert!(wait < from_s(12), "{wait:?}");
     check_small_banks(&simulation, from_s(6));
-    Ok(())
-}
-
-/// The lanes carry 125,000 transfers/s each, scaled by 1/25, which is a third of what the executors take.
-#[test]
-fn outage_does_not_lower_the_limit_on_busy_lanes() -> TestResult {
-    const SCALE: u32 = 25;
-    let mut config = SimulationConfig::new(1, 4).with_interval(from_ms(10));
-    config.bank_count = *SMALL_BANKS.end();
-    config.consensus.lane_budget_multiple = 3;
-    config.consensus.lane_budget_bytes = config.consensus.lane_budget_bytes * 3 / SCALE as usize;
-    config.execution_time_per_transfer = from_s(1) * SCALE / 1_500_000;
-    config.real_banks = Some(RealBanks::default());
-    let mut simulation = start_banks(config)?;
-    start_zipf_load(&mut simulation, 500_000 / SCALE, 20);
-    simulation.run_for(from_s(3))?;
-    for _ in 0..2 {
-        let partition = simulation.start_fault(build_partition());
-        simulation.run_for(from_s(3))?;
-        simulation.stop_fault(partition);
-        simulation.run_for(from_s(3))?;
-    }
-    let wait = simulation.get_longest_wait();
-    assert!(wait < from_s(6), "{wait:?}");
     Ok(())
 }
 
