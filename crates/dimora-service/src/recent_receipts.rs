@@ -3,17 +3,16 @@
 //! Ordering it again would mark a first attempt as a duplicate whenever its entry node stops. The
 //! key is the request's digest, which each call's nonce makes new.
 //!
-//! Only the outcomes of a member that resends are indexed by digest. To find those without a scan,
-//! each outcome links to the previous one of its member. A **position** counts the outcomes that were
-//! recorded before.
+//! Nothing is indexed until a resend arrives. The index is a list of tables that each fit the cache and are
+//! dropped whole, since one large table would cost two cache misses per outcome. A **position** counts
+//! the outcomes that were recorded before.
 
 use std::collections::VecDeque;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_types::{Digest, Outcome, SignedRequest, Submitter};
-use foldhash::HashMap;
+use dimora_types::{Digest, Outcome, SignedRequest};
+use foldhash::{HashMap, HashMapExt};
 
 use crate::limit::Limit;
 use crate::receipts::{CertifiedBlock, Receipts};
@@ -30,16 +29,21 @@ const MAX_EXTENDED_OUTCOME_COUNT: usize = 1 << 16;
 /// The results of a bulk request that take about the memory of one outcome.
 const OUTCOME_RESULT_COUNT: usize = 16;
 
+/// The requests in one table of the index, which fill 8,192 buckets.
+const TABLE_REQUEST_COUNT: usize = 7168;
+
 struct RecentBlock {
     block: Arc<CertifiedBlock>,
     /// The memory of `block`, in outcomes of one transfer.
     outcome_count: usize,
     certified_at: Instant,
     first_position: u64,
-    /// For each outcome, how far back the previous unindexed one of its member is, if there is one.
-    links: Vec<Option<NonZeroU32>>,
-    /// The outcomes that have been added to the index.
-    indexed_outcomes: Vec<u32>,
+}
+
+struct Table {
+    /// The position of each request's first outcome. It may be that of a dropped block.
+    positions: HashMap<Digest, u64>,
+    last_position: u64,
 }
 
 pub struct RecentReceipts {
@@ -47,11 +51,9 @@ pub struct RecentReceipts {
     blocks: VecDeque<RecentBlock>,
     shard: ShardId,
     next_position: u64,
-    /// The position of each member's last outcome, unless that is in `positions`. It may be that of
-    /// a dropped block.
-    last_unindexed: HashMap<Submitter, u64>,
-    /// The position of each indexed request's first outcome.
-    positions: HashMap<Digest, u64>,
+    /// The outcomes of the shard's members in the first `indexed_block_count` blocks, oldest first.
+    tables: VecDeque<Table>,
+    indexed_block_count: usize,
     /// The sum over `blocks`. All shards hold the same blocks, and set the usage of `limit` to it.
     outcome_count: usize,
     limit: Limit,
@@ -63,65 +65,67 @@ impl RecentReceipts {
             blocks: VecDeque::new(),
             shard,
             next_position: 0,
-            last_unindexed: HashMap::default(),
-            positions: HashMap::default(),
+            tables: VecDeque::new(),
+            indexed_block_count: 0,
             outcome_count: 0,
             limit,
         }
     }
 
     pub fn record_block(&mut self, block: Arc<CertifiedBlock>, now: Instant) {
+        let outcomes = &block.executed.outcomes;
         let first_position = self.next_position;
-        let mut links = Vec::with_capacity(block.executed.outcomes.len());
-        let mut outcome_count = 0;
-        for outcome in &block.executed.outcomes {
-            links.push(self.link_outcome(outcome.submitter));
-            outcome_count += measure_outcome(&outcome.outcome);
-        }
+        self.next_position += outcomes.len() as u64;
+        let outcome_count = outcomes.iter().map(|it| measure_outcome(&it.outcome)).sum();
         self.outcome_count += outcome_count;
         self.blocks.push_back(RecentBlock {
             block,
             outcome_count,
             certified_at: now,
             first_position,
-            links,
-            indexed_outcomes: Vec::new(),
         });
         self.drop_old_blocks(now);
     }
 
     pub fn find_receipt(&mut self, request: &SignedRequest) -> Option<Receipts> {
-        self.index_member(request.submitter());
-        let position = *self.positions.get(&request.digest())?;
-        let (recent, index) = find_outcome(&mut self.blocks, position)?;
-        Some(Receipts {
-            block: recent.block.clone(),
-            outcome_indexes: vec![index],
+        self.index_new_blocks();
+        let digest = request.digest();
+        let mut positions = self
+            .tables
+            .iter()
+            .filter_map(|it| it.positions.get(&digest));
+        positions.find_map(|position| {
+            let block_count = (self.blocks).partition_point(|it| it.first_position <= *position);
+            let recent = &self.blocks[block_count.checked_sub(1)?];
+            Some(Receipts {
+                block: recent.block.clone(),
+                outcome_indexes: vec![(position - recent.first_position) as usize],
+            })
         })
     }
 
-    /// Gives an outcome of `submitter` the next position, and returns its link.
-    fn link_outcome(&mut self, submitter: Submitter) -> Option<NonZeroU32> {
-        let position = self.next_position;
-        self.next_position += 1;
-        if !self.shard.owns_member(submitter) {
-            return None;
-        }
-        let previous_position = self.last_unindexed.insert(submitter, position)?;
-        NonZeroU32::new(u32::try_from(position - previous_position).ok()?)
+    fn get_first_position(&self) -> u64 {
+        (self.blocks.front()).map_or(self.next_position, |it| it.first_position)
     }
 
-    fn index_member(&mut self, submitter: Submitter) {
-        let mut next = self.last_unindexed.remove(&submitter);
-        while let Some(position) = next
-            && let Some((recent, index)) = find_outcome(&mut self.blocks, position)
-        {
-            let digest = recent.block.executed.outcomes[index].request_digest;
-            let first_position = self.positions.entry(digest).or_insert(position);
-            *first_position = position.min(*first_position);
-            recent.indexed_outcomes.push(index as u32);
-            next = recent.links[index].map(|distance| position - u64::from(distance.get()));
+    fn index_new_blocks(&mut self) {
+        let first_position = self.get_first_position();
+        for recent in self.blocks.range(self.indexed_block_count..) {
+            let outcomes = (recent.first_position..).zip(&recent.block.executed.outcomes);
+            for (position, outcome) in outcomes {
+                if !self.shard.owns_member(outcome.submitter) {
+                    continue;
+                }
+                let table = get_open_table(&mut self.tables);
+                table.last_position = position;
+                let stored_position =
+                    (table.positions.entry(outcome.request_digest)).or_insert(position);
+                if *stored_position < first_position {
+                    *stored_position = position;
+                }
+            }
         }
+        self.indexed_block_count = self.blocks.len();
     }
 
     fn drop_old_blocks(&mut self, now: Instant) {
@@ -136,46 +140,30 @@ impl RecentReceipts {
             } else if now - oldest.certified_at < retention {
                 break;
             }
-            self.drop_oldest_block();
+            self.outcome_count -= oldest.outcome_count;
+            self.indexed_block_count = self.indexed_block_count.saturating_sub(1);
+            self.blocks.pop_front();
         }
         self.limit.set_usage(self.outcome_count);
-        // A hostile lane can name any number of submitters. This removes at least half of the entries.
-        if self.last_unindexed.len() > 2 * self.outcome_count {
-            let first_position =
-                (self.blocks.front()).map_or(self.next_position, |it| it.first_position);
-            self.last_unindexed
-                .retain(|_, position| *position >= first_position);
-            self.last_unindexed.shrink_to_fit();
-        }
+        let first_position = self.get_first_position();
+        (self.tables).retain(|table| table.last_position >= first_position);
     }
 
-    fn drop_oldest_block(&mut self) {
-        let Some(oldest) = self.blocks.pop_front() else {
-            return;
-        };
-        self.outcome_count -= oldest.outcome_count;
-        for index in oldest.indexed_outcomes {
-            let outcome = &oldest.block.executed.outcomes[index as usize];
-            self.positions.remove(&outcome.request_digest);
-        }
-    }
-
-    /// Returns the numbers of indexed requests and of members with unindexed outcomes.
     #[cfg(test)]
-    pub fn count_entries(&self) -> (usize, usize) {
-        (self.positions.len(), self.last_unindexed.len())
+    pub fn count_indexed_requests(&self) -> usize {
+        self.tables.iter().map(|it| it.positions.len()).sum()
     }
 }
 
-/// Returns the block of the outcome at `position` and its index there, unless that block is dropped.
-fn find_outcome(
-    blocks: &mut VecDeque<RecentBlock>,
-    position: u64,
-) -> Option<(&mut RecentBlock, usize)> {
-    let block_count = blocks.partition_point(|it| it.first_position <= position);
-    let recent = blocks.get_mut(block_count.checked_sub(1)?)?;
-    let index = (position - recent.first_position) as usize;
-    Some((recent, index))
+/// Returns the last of `tables`, after adding one if that is full.
+fn get_open_table(tables: &mut VecDeque<Table>) -> &mut Table {
+    if (tables.back()).is_none_or(|table| table.positions.len() == TABLE_REQUEST_COUNT) {
+        tables.push_back(Table {
+            positions: HashMap::with_capacity(TABLE_REQUEST_COUNT),
+            last_position: 0,
+        });
+    }
+    tables.back_mut().expect("there is at least one table")
 }
 
 /// Returns the memory of `outcome`, in outcomes of one transfer.

@@ -67,31 +67,52 @@ fn oldest_block_is_dropped_at_the_limit_on_outcomes() {
 }
 
 #[test]
-fn resend_indexes_only_the_outcomes_of_its_bank() {
+fn only_a_resend_indexes_outcomes_and_only_those_of_its_shard() {
     let mut fixture = Fixture::new();
-    let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(100));
     let requests = [1, 2, 2, 1, 3, 2].map(|payer| fixture.sign_transfers(payer, 1));
+    let shard = ShardId::find_owner(requests[0].submitter(), NonZeroUsize::new(3).unwrap());
+    let mut recent = RecentReceipts::new(shard, Limit::new(100));
     recent.record_block(
         fixture.create_certified_block(&requests.each_ref()),
         fixture.now,
     );
-    assert_eq!(recent.count_entries(), (0, 3));
+    assert_eq!(recent.count_indexed_requests(), 0);
     assert!(recent.find_receipt(&requests[0]).is_some());
-    assert_eq!(recent.count_entries(), (2, 2));
+    assert_eq!(recent.count_indexed_requests(), 2);
 }
 
 #[test]
-fn members_of_dropped_blocks_leave_no_entries_behind() {
+fn index_finds_the_retained_requests_in_all_tables_and_drops_the_tables_of_the_others() {
+    const BLOCK_REQUEST_COUNT: usize = 5000;
     let mut fixture = Fixture::new();
-    let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(4));
-    for payer in 1..=50 {
-        let request = fixture.sign_transfers(payer, 1);
-        recent.record_block(fixture.create_certified_block(&[&request]), fixture.now);
-        if payer % 2 == 0 {
-            assert!(recent.find_receipt(&request).is_some());
+    let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(2 * BLOCK_REQUEST_COUNT));
+    let mut blocks = Vec::new();
+    // The sums of the tables that overlap the last two blocks, with 7,168 requests in a full one.
+    for expected_count in [5000, 10_000, 15_000, 12_832, 10_664] {
+        let requests =
+            Vec::from_iter((0..BLOCK_REQUEST_COUNT).map(|_| fixture.sign_transfers(1, 1)));
+        let block = fixture.create_certified_block(&Vec::from_iter(&requests));
+        recent.record_block(block, fixture.now);
+        blocks.push(requests);
+        for (age, requests) in blocks.iter().rev().enumerate() {
+            for (index, request) in requests.iter().enumerate() {
+                let actual = recent.find_receipt(request).map(|it| it.outcome_indexes[0]);
+                assert_eq!(actual, (age < 2).then_some(index));
+            }
         }
-        let (request_count, member_count) = recent.count_entries();
-        assert!(request_count <= 2 && member_count <= 8);
+        assert_eq!(recent.count_indexed_requests(), expected_count);
+    }
+}
+
+#[test]
+fn request_is_found_again_if_it_is_ordered_after_its_first_block_was_dropped() {
+    let mut fixture = Fixture::new();
+    let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(2));
+    let [repeated, second, third] = [(); 3].map(|()| fixture.sign_transfers(1, 1));
+    for (height, request) in (1..).zip([&repeated, &second, &third, &repeated]) {
+        recent.record_block(fixture.create_certified_block(&[request]), fixture.now);
+        let receipts = recent.find_receipt(request).unwrap();
+        assert_eq!(receipts.block.executed.header.height, height);
     }
 }
 
