@@ -168,6 +168,7 @@ impl Verifier {
         self.ranked_rates = rates.to_vec();
         let rankings = rank_verifiers(&env.committee, master_primary, rates);
         for (duty, ranking) in self.duties.iter_mut().zip(rankings) {
+            duty.substitutes.set_rate(rates[ranking[0].index()]);
             duty.ranking = ranking;
             if duty.is_designated && has_new_rates {
                 duty.handover_until = env.uptime() + HANDOVER_DURATION;

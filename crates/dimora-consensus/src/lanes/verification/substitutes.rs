@@ -3,6 +3,7 @@
 //! A certificate waits for the slowest of those, so one slow machine would delay every lane that it
 //! verifies. But the usual reason for a late verifier is a lack of CPU, which substitutes make worse on
 //! a shared host. So they come in three steps: a few for a short lag, one per late verifier, and all nodes.
+//! On a **heavy** lane, whose checks take a large part of a core, they come later and leave sooner.
 
 use std::time::Duration;
 
@@ -25,6 +26,14 @@ pub const VERIFIER_TIMEOUT: Duration = Duration::from_millis(75);
 
 /// How long those stay, so that a verifier that withholds its work delays the lane at most once in this time.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
+
+/// The least rate of a heavy lane, in thousands of requests per second.
+const MIN_HEAVY_RATE: u64 = 25;
+
+/// These replace [`VERIFIER_TIMEOUT`] and [`FALLBACK_DURATION`] on a heavy lane, where the substitutes after
+/// one short pause would overload the nodes. A verifier keeps a substitute while it lags by this timeout.
+const HEAVY_VERIFIER_TIMEOUT: Duration = Duration::from_millis(300);
+const HEAVY_FALLBACK_DURATION: Duration = Duration::from_millis(500);
 
 /// Times one height of a lane until it is certified, and then the next one that it is given.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,13 +74,38 @@ impl ExpiringCount {
     }
 }
 
+/// Remembers a height that a quorum has stored, until the verifiers are compared with it.
+#[derive(Clone, Copy, Debug, Default)]
+struct LagSampler {
+    sample: Option<(Height, Duration)>,
+    last_sampled_height: Height,
+}
+
+impl LagSampler {
+    /// Returns a height that was `stored_height` at least `timeout` ago, once.
+    fn poll_height(
+        &mut self,
+        stored_height: Height,
+        timeout: Duration,
+        uptime: Duration,
+    ) -> Option<Height> {
+        let due_sample = (self.sample).take_if(|(_, since)| uptime - *since >= timeout);
+        if self.sample.is_none() && stored_height > self.last_sampled_height {
+            self.sample = Some((stored_height, uptime));
+            self.last_sampled_height = stored_height;
+        }
+        due_sample.map(|(height, _)| height)
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Substitutes {
     /// For a height that a quorum has stored.
     stored_timer: CertificationTimer,
-    /// A height that a quorum had stored at that time, until the verifiers are compared with it.
-    lag_sample: Option<(Height, Duration)>,
-    last_sampled_height: Height,
+    short_lag: LagSampler,
+    /// Only for a heavy lane.
+    long_lag: LagSampler,
+    is_heavy: bool,
     /// For how long the height of `stored_timer` has waited for its certificate.
     certificate_wait: Duration,
     for_lag: ExpiringCount,
@@ -90,7 +124,13 @@ impl Substitutes {
 
     pub fn reset_timers(&mut self) {
         self.stored_timer = CertificationTimer::default();
-        self.lag_sample = None;
+        self.short_lag.sample = None;
+        self.long_lag.sample = None;
+    }
+
+    /// `rate` is the lane's, in thousands of requests per second.
+    pub fn set_rate(&mut self, rate: u64) {
+        self.is_heavy = rate >= MIN_HEAVY_RATE;
     }
 
     /// Judges the `designated` verifiers of the lane of `owner` by their statements.
@@ -112,25 +152,32 @@ impl Substitutes {
         };
         let stored_height = (lane.find_stored_height(&env.committee)).max(lane.certified().height);
 
-        let is_due = |(_, since): &mut (Height, Duration)| uptime - *since >= LAG_TIMEOUT;
-        if let Some((height, _)) = self.lag_sample.take_if(is_due) {
+        if let Some(height) = (self.short_lag).poll_height(stored_height, LAG_TIMEOUT, uptime) {
             // This adds less than half to the work, and nothing in a cluster of 4 nodes.
             let count = count_late_verifiers(height).min(env.committee.max_faulty() / 2);
             (self.for_lag).raise_count(count, LAG_SUBSTITUTE_DURATION, uptime);
         }
-        if self.lag_sample.is_none() && stored_height > self.last_sampled_height {
-            self.lag_sample = Some((stored_height, uptime));
-            self.last_sampled_height = stored_height;
+        let (timeout, duration) = match self.is_heavy {
+            true => (HEAVY_VERIFIER_TIMEOUT, HEAVY_FALLBACK_DURATION),
+            false => (VERIFIER_TIMEOUT, FALLBACK_DURATION),
+        };
+        if self.is_heavy
+            && let Some(height) = self.long_lag.poll_height(stored_height, timeout, uptime)
+        {
+            let count = count_late_verifiers(height);
+            (self.for_lag).raise_count(count, LAG_SUBSTITUTE_DURATION, uptime);
         }
 
         let (height, wait) = self.stored_timer.update(stored_height, lane, uptime);
         self.certificate_wait = wait;
-        if wait >= VERIFIER_TIMEOUT {
-            let count = match wait >= 2 * VERIFIER_TIMEOUT {
+        if wait >= timeout {
+            let count = match wait >= 2 * timeout {
                 true => env.committee.node_count(),
                 false => count_late_verifiers(height),
             };
-            (self.for_timeout).raise_count(count, FALLBACK_DURATION, uptime);
+            self.for_timeout.raise_count(count, duration, uptime);
         }
+        // The lane may have become heavy since its substitutes came.
+        self.for_timeout.expires_at = self.for_timeout.expires_at.min(uptime + duration);
     }
 }

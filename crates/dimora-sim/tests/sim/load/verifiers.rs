@@ -231,3 +231,99 @@ fn slow_verifier_of_a_busy_lane_withdraws_until_it_is_fast_again() -> TestResult
     );
     Ok(())
 }
+
+/// Holds the results of the node's checks during the next `duration`.
+struct PauseChecks {
+    duration: Duration,
+    ends_at: Option<Duration>,
+    results: Vec<Input>,
+}
+
+impl Behavior for PauseChecks {
+    fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
+        let uptime = context.now.uptime;
+        let ends_at = *self.ends_at.get_or_insert(uptime + self.duration);
+        if uptime >= ends_at || !matches!(input, Input::BatchVerified { .. }) {
+            return Some(input);
+        }
+        self.results.push(input);
+        None
+    }
+
+    fn handle_tick(&mut self, context: &mut Context) {
+        if self.ends_at.is_some_and(|it| context.now.uptime >= it) {
+            for input in self.results.drain(..) {
+                context.inject_input(input);
+            }
+        }
+    }
+}
+
+const HEAVY_LANE_OWNER: NodeId = NodeId(1);
+
+type CheckCounts = [(NodeId, Arc<AtomicUsize>); 3];
+
+/// Starts 30,000 requests/s in one lane of 4 nodes. Returns the other nodes' counts of checks.
+fn start_heavy_lane() -> Result<(Simulation, CheckCounts), Violation> {
+    let mut config = SimulationConfig::new(1, 4).with_interval(from_ms(10));
+    config.topology.node_regions.fill(0);
+    let mut simulation = Simulation::new(config);
+    simulation.check_progress(from_s(5))?;
+    simulation.mark_faulty(HEAVY_LANE_OWNER);
+    add_behavior(&simulation, HEAVY_LANE_OWNER, FillLane(600));
+    let counts = [0, 2, 3].map(|index| (NodeId(index), count_checks(&simulation, NodeId(index))));
+    Ok((simulation, counts))
+}
+
+/// Returns the nodes that check signatures during the next 200 ms.
+fn list_verifiers(
+    simulation: &mut Simulation,
+    counts: &CheckCounts,
+) -> Result<Vec<NodeId>, Violation> {
+    for (_, count) in counts {
+        count.store(0, Ordering::Relaxed);
+    }
+    simulation.run_for(from_ms(200))?;
+    let busy_counts = counts
+        .iter()
+        .filter(|(_, it)| it.load(Ordering::Relaxed) > 0);
+    Ok(busy_counts.map(|(node, _)| *node).collect())
+}
+
+#[test]
+fn pause_of_the_verifiers_at_the_start_of_a_heavy_load_leaves_no_substitute() -> TestResult {
+    let (mut simulation, counts) = start_heavy_lane()?;
+    for (node, _) in &counts {
+        let pause = PauseChecks {
+            duration: from_ms(250),
+            ends_at: None,
+            results: Vec::new(),
+        };
+        add_behavior(&simulation, *node, pause);
+    }
+    simulation.run_for(from_ms(200))?;
+    assert_eq!(list_verifiers(&mut simulation, &counts)?.len(), 3);
+    simulation.run_for(from_ms(1600))?;
+    assert_eq!(list_verifiers(&mut simulation, &counts)?.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn hostile_verifier_of_a_heavy_lane_delays_it_only_once() -> TestResult {
+    let (mut simulation, counts) = start_heavy_lane()?;
+    simulation.run_for(from_ms(1500))?;
+    let verifiers = list_verifiers(&mut simulation, &counts)?;
+    assert_eq!(verifiers.len(), 1);
+    delay_checks(&simulation, verifiers[0], from_s(60));
+    let first_wait = measure_waits(&mut simulation, HEAVY_LANE_OWNER, 1)?[0];
+    assert!(
+        (from_ms(300)..from_ms(450)).contains(&first_wait),
+        "{first_wait:?}"
+    );
+    let end = simulation.now() + from_ms(2500);
+    while simulation.now() < end {
+        let wait = measure_waits(&mut simulation, HEAVY_LANE_OWNER, 1)?[0];
+        assert!(wait < from_ms(150), "{wait:?}");
+    }
+    Ok(())
+}
