@@ -95,7 +95,10 @@ async fn read_messages(
                     .context
                     .verify_receipts(certificate, proofs)
                     .map_err(|error| NodeFailure::Misbehaving(error.to_string()))?;
-                session.update_from(id, |state, now| state.handle_receipts(node, receipts, now));
+                session.update_from(id, |state, now| {
+                    state.handle_receipts(node, receipts, now);
+                    queue.record_latency(state.get_last_latency());
+                });
             }
             NodeMessage::Refusal {
                 request_digest,

@@ -63,6 +63,7 @@ mod statement;
 mod stream_position;
 mod time_search;
 mod updates;
+mod write_interval;
 
 pub use client::{Client, Verified, read_wall_clock};
 pub use config::ClientConfig;

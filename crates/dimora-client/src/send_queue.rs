@@ -1,7 +1,6 @@
 //! The messages that wait for one connection, and the task that writes them.
 //!
-//! A write costs the client and the node more processor time than everything else that they do for a
-//! request except its signature. So submissions that follow each other closely share one.
+//! A submission is written at once, but no sooner than a [`WriteInterval`] after the start of the last write.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,8 +12,8 @@ use dimora_types::ClientMessage;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-/// A submission is written at once, but no sooner than this after the start of the last write.
-const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(1);
+use crate::write_interval::WriteInterval;
+
 /// The size at which encoded messages are written, even if more are waiting.
 const MAX_WRITE_BYTES: usize = 64 << 10;
 /// An empty list returns the memory of a burst down to this many messages.
@@ -24,6 +23,7 @@ const RETAINED_MESSAGE_COUNT: usize = 256;
 pub(crate) struct SendQueue {
     messages: Mutex<Vec<ClientMessage>>,
     writer_wakeup: Notify,
+    interval: Mutex<WriteInterval>,
     /// The number of messages that the writer has passed to the socket, or is passing to it.
     sent_count: AtomicUsize,
 }
@@ -31,6 +31,14 @@ pub(crate) struct SendQueue {
 impl SendQueue {
     fn lock(&self) -> MutexGuard<'_, Vec<ClientMessage>> {
         self.messages.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock_interval(&self) -> MutexGuard<'_, WriteInterval> {
+        self.interval.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn record_latency(&self, latency: Duration) {
+        self.lock_interval().record_latency(latency);
     }
 
     pub fn push_message(&self, message: ClientMessage) {
@@ -53,11 +61,15 @@ impl SendQueue {
         mut writer: FrameWriter,
     ) -> Result<Infallible, TransportError> {
         let mut messages = Vec::new();
-        let mut next_write_at = Instant::now();
+        let mut last_write_at = Instant::now();
+        let mut next_write_at = last_write_at;
         loop {
             self.wait_for_messages(next_write_at).await;
-            next_write_at = Instant::now() + MIN_WRITE_INTERVAL;
             std::mem::swap(&mut messages, &mut self.lock());
+            let now = Instant::now();
+            let elapsed = now - last_write_at;
+            last_write_at = now;
+            next_write_at = now + (self.lock_interval()).compute_interval(messages.len(), elapsed);
             for message in messages.drain(..) {
                 writer.queue_message(&message);
                 self.sent_count.fetch_add(1, Ordering::Relaxed);

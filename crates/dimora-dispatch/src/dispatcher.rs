@@ -103,6 +103,11 @@ impl Dispatcher {
         self.router.connect(self.router.get_entry_node(), now);
     }
 
+    /// Returns the time from the submission to the receipt of the last request that got one.
+    pub fn get_last_latency(&self) -> Duration {
+        self.last_latency
+    }
+
     pub fn get_statistics(&self) -> ClientStatistics {
         ClientStatistics {
             has_standby_connections: self.router.has_standby_connections(self.last_tick_at),
