@@ -58,7 +58,7 @@ pub struct NodeConfig {
     /// execution, a large batch and a large round of signature checks wake the core's thread at once.
     pub core_wake_interval: Duration,
     /// The least time between two wake-ups of a `links` thread. Those that serve the banks wait twice as
-    /// long, or four times if there are several.
+    /// long, times their number up to 4.
     pub wake_interval: Duration,
     pub consensus: dimora_consensus::Config,
     pub storage: StoreOptions,

@@ -65,8 +65,8 @@ impl Shards {
             |name, capacity| metrics.limits.create(name, capacity),
         );
         let shard_count = config.client_thread_count;
-        // Wake-ups are most of these threads' cost at a moderate load, so two threads wake as often as one.
-        let wake_interval = config.wake_interval * if shard_count.get() == 1 { 2 } else { 4 };
+        // Wake-ups are most of these threads' cost at a moderate load, so together they wake as often as one.
+        let wake_interval = config.wake_interval * 2 * shard_count.get().min(4) as u32;
         let runtimes = (0..shard_count.get())
             .map(|_| threads.spawn_runtime("banks", wake_interval, pending()))
             .collect::<Result<_, _>>()?;

@@ -34,6 +34,9 @@ use crate::network::{EventLoop, Reachability, Topology};
 use crate::scenario::Scenario;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A presigned load is to leave the processors to the nodes, so a generator that relays no link wakes less
+/// often. That adds about this much to the measured latency.
+const PRESIGNED_TICK: Duration = Duration::from_millis(2);
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(10);
 const OPENING_READ_CONCURRENCY: usize = 256;
 const OPENING_READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -88,7 +91,12 @@ pub fn run_generator() -> Result<()> {
         ..Scenario::parse(&setup.scenario_text)?
     };
     pin_process(ProcessKind::Generator, scenario.cluster.core_count)?;
-    let event_loop = EventLoop::start("load")?;
+    let event_loop = match setup.placement {
+        BankPlacement::Direct if scenario.is_presigned => {
+            EventLoop::start_with_tick("load", PRESIGNED_TICK)?
+        }
+        _ => EventLoop::start("load")?,
+    };
     let runtime = event_loop.handle();
     let topology = Arc::new(Topology::new(&scenario.get_network()));
     let builder = RequestBuilder {

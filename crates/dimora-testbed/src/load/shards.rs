@@ -15,6 +15,8 @@ use crate::scenario::{Action, Scenario, Traffic};
 /// Either of these rates is one unit of load.
 const UNIT_REQUESTS_PER_S: f64 = 20_000.0;
 const UNIT_TRANSFERS_PER_S: f64 = 250_000.0;
+/// Without a thread that signs, and without links to relay, a request takes half of the time.
+const UNIT_PRESIGNED_REQUESTS_PER_S: f64 = 40_000.0;
 /// The payer's generator also sends the decision on a two-phase transfer, and signs it on its event loop.
 const UNIT_DECISIONS_PER_S: f64 = 12_000.0;
 /// After a fault or a stall of the host, the banks resend and collect a backlog of receipts, which
@@ -61,12 +63,16 @@ fn estimate_bank_loads(scenario: &Scenario) -> Vec<f64> {
         transfers_per_s: phase_rates.max_by(|left, right| left.peak().total_cmp(&right.peak())),
         ..Traffic::default()
     };
+    let unit_requests_per_s = match scenario.is_presigned && !scenario.needs_link_shaping() {
+        true => UNIT_PRESIGNED_REQUESTS_PER_S,
+        false => UNIT_REQUESTS_PER_S,
+    };
     let mut loads = vec![0.0; banks.count as usize];
     for traffic in list_event_traffic(scenario).chain([&busiest_phase]) {
         let peak_per_s = traffic.transfers_per_s.unwrap_or_default().peak() * scenario.load_factor;
         for (rank, share) in banks.list_payer_shares(traffic.payers) {
             let request_size = traffic.get_request_size(banks, rank).mean();
-            let unit_per_s = UNIT_TRANSFERS_PER_S.min(UNIT_REQUESTS_PER_S * request_size);
+            let unit_per_s = UNIT_TRANSFERS_PER_S.min(unit_requests_per_s * request_size);
             let decision_load = banks.two_phase_ratio.0 / UNIT_DECISIONS_PER_S;
             loads[rank as usize - 1] += peak_per_s * share * (1.0 / unit_per_s + decision_load);
         }

@@ -1,4 +1,4 @@
-//! A thread that runs tasks in ticks of 0.5 ms, with a timer of the same resolution.
+//! A thread that runs tasks in ticks, of 0.5 ms by default, with a timer of the same resolution.
 //!
 //! Waking a thread costs more than relaying a small message, so the loop polls its sockets and its
 //! timer once per tick unless it has work left, and no task is woken by another thread. Tokio's own
@@ -22,7 +22,7 @@ use tokio::net::unix::pipe::Receiver;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-const TICK: Duration = Duration::from_micros(500);
+const DEFAULT_TICK: Duration = Duration::from_micros(500);
 /// Deadlines within this many microseconds share one entry of the timer.
 const SLOT_US: u64 = 50;
 
@@ -39,13 +39,17 @@ pub struct EventLoop {
 
 impl EventLoop {
     pub fn start(name: &str) -> io::Result<Self> {
+        Self::start_with_tick(name, DEFAULT_TICK)
+    }
+
+    pub fn start_with_tick(name: &str, tick: Duration) -> io::Result<Self> {
         let next_tick = Mutex::new(Instant::now());
         let runtime = Builder::new_current_thread()
             .enable_all()
             .on_thread_park(move || {
                 let mut next_tick = next_tick.lock();
                 thread::sleep(next_tick.saturating_duration_since(Instant::now()));
-                *next_tick = Instant::now() + TICK;
+                *next_tick = Instant::now() + tick;
             })
             .build()?;
         let handle = runtime.handle().clone();
