@@ -28,6 +28,8 @@ pub struct Client {
     retries_overloads: bool,
 }
 
+/// Every submission changes the reference counts, so they must not share a cache line with the fields.
+#[repr(align(128))]
 struct SessionOwner {
     session: Arc<Session>,
     timer: AbortHandle,

@@ -24,6 +24,8 @@ pub struct ClusterContext {
     cluster: watch::Sender<Arc<ClusterFile>>,
     /// The file that the context was created with.
     pub(crate) initial_cluster: Arc<ClusterFile>,
+    /// Until it is set, signing threads read the era from `initial_cluster`, without a lock.
+    has_changed_era: AtomicBool,
     /// Set once the nodes of `initial_cluster` have been asked for another continuation of it.
     pub(crate) comparison: OnceCell<()>,
     /// Set once that has ended, or the file is known to be current. Updates reach `on_update` from then on.
@@ -76,6 +78,7 @@ impl ClusterContext {
         Arc::new(Self {
             cluster: watch::Sender::new(cluster.clone()),
             initial_cluster: cluster,
+            has_changed_era: AtomicBool::new(false),
             comparison: OnceCell::new(),
             is_compared: AtomicBool::new(false),
             probe: OnceCell::new(),
@@ -95,7 +98,10 @@ impl ClusterContext {
     }
 
     pub(crate) fn get_era_id(&self) -> Digest {
-        *self.cluster.borrow().era_id()
+        match self.has_changed_era.load(Ordering::SeqCst) {
+            true => *self.cluster.borrow().era_id(),
+            false => *self.initial_cluster.era_id(),
+        }
     }
 
     /// Completes once `is_reached` holds for the cluster file.
@@ -117,6 +123,9 @@ impl ClusterContext {
                 result = cluster
                     .extend(new_updates)
                     .map(|it| *cluster = Arc::new(it));
+            }
+            if cluster.era_id() != self.initial_cluster.era_id() {
+                self.has_changed_era.store(true, Ordering::SeqCst);
             }
             !new_updates.is_empty() && result.is_ok()
         });

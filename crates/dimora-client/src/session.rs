@@ -6,6 +6,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use dimora_dispatch::{CallId, DispatchError, Dispatcher, Effect, MAX_QUERY_COUNT, NodeFailure};
 use dimora_transport::Dialer;
 use dimora_types::{Answer, NodeId, NodeQuery, Query, Receipt, SignedRequest};
@@ -45,8 +46,9 @@ pub(crate) struct Session {
     started_at: Instant,
     timer_wakeup: Notify,
     /// If it is not empty, the thread that has added the first will pass them all to the dispatcher.
-    submissions: Mutex<Submissions>,
-    state: Mutex<State>,
+    /// Both are padded, since all threads read the other fields.
+    submissions: CachePadded<Mutex<Submissions>>,
+    state: CachePadded<Mutex<State>>,
 }
 
 struct State {
@@ -112,15 +114,15 @@ impl Session {
             runtime: Handle::current(),
             started_at: Instant::now(),
             timer_wakeup: Notify::new(),
-            submissions: Mutex::default(),
-            state: Mutex::new(State {
+            submissions: CachePadded::default(),
+            state: CachePadded::new(Mutex::new(State {
                 dispatcher: Dispatcher::new(committee, ranking, config, rand::random()),
                 receipt_callbacks: Slab::new(),
                 answer_callbacks: Slab::new(),
                 connections: committee.nodes().map(|_| None).collect(),
                 next_serial: 0,
                 timer_deadline: None,
-            }),
+            })),
             identity,
             context,
         }
