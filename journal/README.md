@@ -62,6 +62,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Resends and the choice of entry node](client-failover.md)
 - [Fair shares for clients](client-fair-shares.md)
 - [The client library's cost per request](client-cost.md)
+- [The cost of a request on one host](request-cost.md)
 - [Several client threads](client-threads.md)
 - [The dispatcher is a crate without I/O](dispatch-crate.md)
 - [The bank service is a crate without I/O](service-crate.md)

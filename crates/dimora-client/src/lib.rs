@@ -29,6 +29,8 @@
 //! std::fs::write("receipt.json", serde_json::to_vec(&result.to_receipt_file())?)?;
 //! # Ok(()) }
 //! ```
+//!
+#![doc = include_str!("overview.md")]
 
 mod agreement;
 mod client;
