@@ -5,7 +5,7 @@
 //! conceal one. All feeds of a client share one task. See `journal/instant-payments.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use dimora_types::{
@@ -13,10 +13,11 @@ use dimora_types::{
     NodeId, NodeQuery, PublicKey,
 };
 use tokio::sync::broadcast;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::client::Client;
+use crate::shared_tail::TailTask;
 
 /// The least time between two polls of one node. A bank with two-phase transfers gets the short one
 /// for `FAST_POLL_PERIOD` after the last, since they have a deadline.
@@ -26,21 +27,6 @@ const FAST_POLL_PERIOD: Duration = Duration::from_secs(60);
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
 /// A feed that misses older updates fetches their entries from the nodes.
 const MAX_QUEUED_UPDATE_COUNT: usize = 32;
-
-/// A client's task, while it has subscriptions.
-#[derive(Default)]
-pub(crate) struct SharedTail(Mutex<Weak<TailTask>>);
-
-struct TailTask {
-    sender: broadcast::Sender<Arc<AccountTail>>,
-    handle: AbortHandle,
-}
-
-impl Drop for TailTask {
-    fn drop(&mut self) {
-        self.handle.abort();
-    }
-}
 
 /// Receives the updates that are published after its creation.
 pub(crate) struct TailSubscription {

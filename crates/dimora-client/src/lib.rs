@@ -60,6 +60,7 @@ mod renewal;
 mod selection_error;
 mod send_queue;
 mod session;
+mod shared_tail;
 mod signer;
 mod statement;
 mod stream_position;

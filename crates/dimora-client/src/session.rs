@@ -20,15 +20,23 @@ use tokio::time::{Instant, timeout_at};
 use crate::config::ClientConfig;
 use crate::connection::run_connection;
 use crate::context::ClusterContext;
-use crate::entry_tail::SharedTail;
 use crate::error::ClientError;
 use crate::query_size::QuerySize;
 use crate::send_queue::SendQueue;
+use crate::shared_tail::SharedTail;
 use crate::signer::Identity;
 
 pub(crate) type ReceiptCallback = Box<dyn FnOnce(Result<Receipt, ClientError>) + Send>;
 pub(crate) type AnswerCallback = Box<dyn FnOnce(Result<Answer, NodeFailure>) + Send>;
 type Submissions = SmallVec<[(Arc<SignedRequest>, ReceiptCallback); 1]>;
+
+/// The requests that the dispatcher has yet to get. While there are any, the count is not zero.
+#[derive(Default)]
+struct SubmissionQueue {
+    submissions: Submissions,
+    /// The threads that have or await the dispatcher's lock, and will then take `submissions`.
+    carrier_count: usize,
+}
 
 pub(crate) struct Session {
     pub context: Arc<ClusterContext>,
@@ -45,9 +53,8 @@ pub(crate) struct Session {
     pub runtime: Handle,
     started_at: Instant,
     timer_wakeup: Notify,
-    /// If it is not empty, the thread that has added the first will pass them all to the dispatcher.
     /// Both are padded, since all threads read the other fields.
-    submissions: CachePadded<Mutex<Submissions>>,
+    submissions: CachePadded<Mutex<SubmissionQueue>>,
     state: CachePadded<Mutex<State>>,
 }
 
@@ -137,7 +144,11 @@ impl Session {
     }
 
     pub fn update(self: &Arc<Self>, input: impl FnOnce(&mut Dispatcher, Duration)) {
-        self.apply_input(self.lock(), input);
+        let mut state = self.lock();
+        // A shutdown must end the calls that wait for a carrier too.
+        let submissions = std::mem::take(&mut self.lock_submissions().submissions);
+        self.pass_submissions(&mut state, submissions);
+        self.apply_input(state, input);
     }
 
     /// Applies an input from a connection, unless the dispatcher has closed that connection.
@@ -146,13 +157,16 @@ impl Session {
         id: ConnectionId,
         input: impl FnOnce(&mut Dispatcher, Duration),
     ) {
-        let state = self.lock();
+        // A message of receipts holds the lock for long, and submitting threads must not sleep on it.
+        self.lock_submissions().carrier_count += 1;
+        let mut state = self.lock();
         if state.connections[id.node.index()]
             .as_ref()
             .is_some_and(|it| it.serial == id.serial)
         {
-            self.apply_input(state, input);
+            input(&mut state.dispatcher, self.started_at.elapsed());
         }
+        self.carry_submissions(state);
     }
 
     /// `callback` gets the verified receipt or an error, exactly once.
@@ -165,23 +179,36 @@ impl Session {
         callback: ReceiptCallback,
     ) {
         {
-            let mut submissions = self.lock_submissions();
-            submissions.push((request, callback));
-            if submissions.len() > 1 {
+            let mut queue = self.lock_submissions();
+            queue.submissions.push((request, callback));
+            if queue.carrier_count > 0 {
                 return;
             }
+            queue.carrier_count = 1;
         }
-        let mut state = self.lock();
-        let submissions = std::mem::take(&mut *self.lock_submissions());
-        let now = self.started_at.elapsed();
-        for (request, callback) in submissions {
-            let call = CallId(state.receipt_callbacks.insert(callback));
-            state.dispatcher.handle_submit(call, request, now);
-        }
+        self.carry_submissions(self.lock());
+    }
+
+    /// Passes the queued submissions to the dispatcher, for a thread that has counted itself as a carrier.
+    fn carry_submissions(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let submissions = {
+            let mut queue = self.lock_submissions();
+            queue.carrier_count -= 1;
+            std::mem::take(&mut queue.submissions)
+        };
+        self.pass_submissions(&mut state, submissions);
         self.apply_effects(state);
     }
 
-    fn lock_submissions(&self) -> MutexGuard<'_, Submissions> {
+    fn pass_submissions(&self, state: &mut State, submissions: Submissions) {
+        for (request, callback) in submissions {
+            let now = self.started_at.elapsed();
+            let call = CallId(state.receipt_callbacks.insert(callback));
+            state.dispatcher.handle_submit(call, request, now);
+        }
+    }
+
+    fn lock_submissions(&self) -> MutexGuard<'_, SubmissionQueue> {
         (self.submissions.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 

@@ -118,6 +118,26 @@ async fn dropping_the_client_fails_its_pending_requests() {
     assert!(matches!(receipt.await, Err(ClientError::Closed)));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn every_request_of_concurrent_threads_gets_its_own_receipt() {
+    let client = MockCluster::start().await.create_client(1);
+    client.update_cluster().await.unwrap();
+    let mut tasks = tokio::task::JoinSet::new();
+    for task_index in 0..16 {
+        let client = client.clone();
+        tasks.spawn(async move {
+            for index in 1..=20 {
+                let transfer = create_transfer(task_index * 100 + index, 2, 1);
+                let request = client.sign(&Operation::Transfers(vec![transfer])).unwrap();
+                let receipt = client.submit(request.clone()).await.unwrap();
+                assert_eq!(receipt.request_digest(), request.digest());
+            }
+        });
+    }
+    tasks.join_all().await;
+    assert_eq!(client.get_statistics().pending_count, 0);
+}
+
 /// Returns one copy of `value` per scalar in it, with that scalar altered.
 fn alter_each_scalar(value: &Value) -> Vec<Value> {
     let replace_child = |key: &dyn Fn(&mut Value) -> &mut Value, child: &Value| {
