@@ -176,6 +176,8 @@ pub struct WindowUsage {
     pub used_bytes: usize,
     /// Set while this node executes so late that its banks are better served by the others.
     pub is_lagging: bool,
+    /// Set while a gap between two certificates explains their delay, so that it is no growing queue.
+    pub is_delay_sudden: bool,
 }
 
 /// Something worth a log line or a metric.

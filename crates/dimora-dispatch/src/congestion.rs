@@ -27,24 +27,15 @@ impl Dispatcher {
         self.router.ranking().iter().filter(is_congested).count()
     }
 
-    /// Returns true if f+1 nodes are congested, so the client needs a connection to a further one.
-    pub(crate) fn is_congestion_suspected(&self, now: Duration) -> bool {
-        self.count_congested_nodes(now) >= self.router.weak_quorum
-    }
-
-    /// The further node then gets copies too. It is either fast, or its pong waits behind them as the others did.
+    /// Returns true if exactly f+1 nodes are congested. A further node then gets copies too: it is either
+    /// fast, or its pong waits behind them as the others did.
     pub(crate) fn is_congestion_unconfirmed(&self, now: Duration) -> bool {
         self.count_congested_nodes(now) == self.router.weak_quorum
     }
 
     pub(crate) fn check_congestion(&mut self, now: Duration) {
-        let is_unconfirmed = self.is_congestion_unconfirmed(now);
-        if is_unconfirmed {
-            self.update_standby_count(now);
-            self.router.connect_standby_node(now);
-        }
-        let needs_reports = self.is_congestion_suspected(now) && !self.pending.is_empty();
-        if self.resent.is_empty() && !is_unconfirmed && !needs_reports {
+        let is_suspected = self.count_congested_nodes(now) >= self.router.weak_quorum;
+        if self.resent.is_empty() && (!is_suspected || self.pending.is_empty()) {
             return;
         }
         for node in self.router.ranking().to_vec() {
@@ -57,6 +48,10 @@ impl Dispatcher {
             {
                 health.checked_at = now;
                 health.pings.is_check_outstanding = true;
+                // If the node gets a request later, its silence counts from now.
+                if health.outstanding_count == 0 && !health.is_ping_outstanding {
+                    (health.is_ping_outstanding, health.silent_since) = (true, now);
+                }
                 self.router.send_ping(node, None, now);
             }
         }
@@ -68,7 +63,6 @@ impl Dispatcher {
             && now > health.checked_at + self.config.resend_delay / 2;
         if is_reported || is_late {
             health.congested_until = now + CONGESTION_LIFETIME;
-            self.check_congestion(now);
         }
     }
 

@@ -110,7 +110,8 @@ impl Dispatcher {
 
     pub fn get_statistics(&self) -> ClientStatistics {
         ClientStatistics {
-            has_standby_connections: self.router.has_standby_connections(self.last_tick_at),
+            has_standby_connections: (self.router)
+                .has_connections_to(self.router.standby_count, self.last_tick_at),
             entry_node: self.router.get_entry_node(),
             entry_node_count: self
                 .list_shared_entry_nodes(self.last_tick_at)

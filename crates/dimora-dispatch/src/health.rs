@@ -220,6 +220,10 @@ impl NodeHealth {
 
     /// `jitter` scales the back-off, so that clients that failed together do not retry together.
     pub fn record_failure(&mut self, failure: NodeFailure, jitter: f64, now: Duration) {
+        // A node that has returned from an outage with little room is not at fault again.
+        if failure == NodeFailure::Refused(Refusal::Overloaded) && self.failure.is_none() {
+            self.failure_count = 0;
+        }
         // The refusals of requests that were in flight together count as one failure.
         if !self.is_blocked(now) {
             let backoff = INITIAL_BACKOFF.saturating_mul(1 << self.failure_count.min(8));

@@ -14,7 +14,6 @@ impl Dispatcher {
         self.router.health_mut(node).record_connection(now);
         self.statistics.connection_count += 1;
         self.router.send_due_barrier(node, now);
-        self.check_congestion(now);
         self.send_probe(now);
         self.send_parked(now);
     }
@@ -127,6 +126,7 @@ impl Dispatcher {
                 let byte_count = pending.request.encoded_len();
                 if byte_count <= LARGE_REQUEST_BYTES {
                     (self.router.health_mut(node).send_window).record_refusal(byte_count, now);
+                    self.router.send_due_barrier(node, now);
                 }
                 self.fail_overloaded_request(sequence, now);
             }

@@ -23,6 +23,13 @@ impl Dispatcher {
         if self.parked.is_empty() || !self.is_overload_lasting(now) {
             return;
         }
+        for node in self.router.ranking().to_vec() {
+            self.router
+                .health_mut(node)
+                .send_window
+                .record_overload(now);
+            self.router.send_due_barrier(node, now);
+        }
         let is_expired = |sequence: &u64| self.has_waited_out_overload(*sequence, now);
         let retries = self.parked.list_retries().filter(is_expired);
         let first_attempts = self.parked.list_first_attempts().take_while(is_expired);

@@ -22,7 +22,8 @@ impl Dispatcher {
         self.last_tick_at = now;
         self.router.scheduling_delay.record_tick(lateness);
         self.monitor_uploads(now);
-        self.update_standby_count(now);
+        self.router.standby_count =
+            self.router.weak_quorum - 1 + self.count_entry_nodes(now).max(2);
         for (node, cause) in self.router.check_connections(&self.config, now) {
             self.handle_disconnected(node, NodeFailure::Unreachable(cause), now);
         }
@@ -42,15 +43,9 @@ impl Dispatcher {
         self.fail_overloaded_requests(now);
     }
 
-    pub(crate) fn update_standby_count(&mut self, now: Duration) {
-        let min_count = self.router.weak_quorum + usize::from(self.is_congestion_suspected(now));
-        let count = self.router.weak_quorum - 1 + self.count_entry_nodes(now);
-        self.router.standby_count = count.max(min_count);
-    }
-
     /// Opens one per tick after a receipt, which shows that the nodes have time for handshakes.
     fn open_standby_connections(&mut self, now: Duration) {
-        let duration = self.config.resend_delay * (self.router.weak_quorum as u32 + 1);
+        let duration = self.config.resend_delay * (self.router.weak_quorum as u32 + 2);
         let has_recent_receipt =
             !self.last_receipt_at.is_zero() && now < self.last_receipt_at + duration;
         if has_recent_receipt && self.resent.is_empty() && self.parked.is_empty() {

@@ -11,6 +11,9 @@ use std::time::Duration;
 /// The window without a recent measurement. It is more than an idle lane admits at once.
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 
+/// The same while the bank's other nodes are full.
+const OVERLOAD_WINDOW_BYTES: usize = 4 << 10;
+
 /// A request of any size passes while the window is not full, so this allows one.
 const MIN_WINDOW_BYTES: usize = 128;
 
@@ -32,8 +35,8 @@ struct Barrier {
     offset: usize,
     /// The unconfirmed bytes when it was sent.
     in_flight_bytes: usize,
-    /// [`SendWindow::refused_bytes`] at that time.
-    refused_bytes: usize,
+    /// [`SendWindow::deducted_bytes`] at that time. Any further refusal is of those bytes or of later ones.
+    deducted_bytes: usize,
     sent_at: Duration,
 }
 
@@ -54,8 +57,10 @@ pub(crate) struct SendWindow {
     barrier_sent_at: Duration,
     /// The time and the admitted bytes of the barriers that were answered within the target delay.
     confirmations: VecDeque<(Duration, usize)>,
-    /// The offset of the last answered barrier, and `refused_bytes` at that time.
-    last_confirmation: (usize, usize),
+    /// The offset of the last answered barrier.
+    answered_offset: usize,
+    /// The part of `refused_bytes` that the answered barriers account for.
+    deducted_bytes: usize,
     min_round_trip: Duration,
 }
 
@@ -89,6 +94,15 @@ impl SendWindow {
         is_reduced || now < self.queueing_until || self.has_overdue_barrier(now)
     }
 
+    /// Keeps the window from returning to its initial size, and makes one without a measurement start
+    /// small. Otherwise each further node would get the bank's whole backlog.
+    pub fn record_overload(&mut self, now: Duration) {
+        if now >= self.limit_expires_at {
+            self.limit_bytes = OVERLOAD_WINDOW_BYTES;
+        }
+        self.limit_expires_at = now + WINDOW_LIFETIME;
+    }
+
     /// `round_trip` is an estimate from the handshake.
     pub fn record_connection(&mut self, round_trip: Duration) {
         self.min_round_trip = round_trip;
@@ -118,7 +132,7 @@ impl SendWindow {
         self.barriers.push_back(Barrier {
             offset: self.sent_offset,
             in_flight_bytes: self.sent_offset - self.confirmed_offset,
-            refused_bytes: self.refused_bytes,
+            deducted_bytes: self.deducted_bytes,
             sent_at: now,
         });
         self.sent_offset as u64
@@ -139,13 +153,13 @@ impl SendWindow {
     }
 
     /// The node has returned the barrier at `offset`, which also confirms the earlier ones. Returns true if
-    /// the node has refused nothing since it was sent.
+    /// the node has refused none of the requests that were unconfirmed when it was sent.
     pub fn record_barrier(&mut self, offset: u64, now: Duration) -> bool {
         let mut is_unrefused = false;
         while let Some(barrier) = (self.barriers).pop_front_if(|it| it.offset as u64 <= offset) {
             self.confirmed_offset = self.confirmed_offset.max(barrier.offset);
             self.adjust_limit(barrier, now);
-            is_unrefused = barrier.refused_bytes == self.refused_bytes;
+            is_unrefused = barrier.deducted_bytes == self.refused_bytes;
         }
         is_unrefused
     }
@@ -160,7 +174,7 @@ impl SendWindow {
         };
         let target = self.get_target_delay();
         let recent_bytes = self.record_confirmation(barrier, now);
-        let refused_bytes = self.refused_bytes - barrier.refused_bytes;
+        let refused_bytes = self.refused_bytes - barrier.deducted_bytes;
         let admitted_bytes = barrier.in_flight_bytes.saturating_sub(refused_bytes);
         let estimate = (admitted_bytes as f64 * target.div_duration_f64(delay)) as usize;
         if delay > target {
@@ -177,21 +191,26 @@ impl SendWindow {
 
     /// Returns the bytes that the node has admitted within the last target delay.
     fn record_confirmation(&mut self, barrier: Barrier, now: Duration) -> usize {
-        let (last_offset, last_refused_bytes) = self.last_confirmation;
-        self.last_confirmation = (barrier.offset, self.refused_bytes);
-        let new_bytes = (barrier.offset - last_offset).min(barrier.in_flight_bytes);
-        let admitted_bytes = new_bytes.saturating_sub(self.refused_bytes - last_refused_bytes);
+        let new_bytes = barrier.offset - self.answered_offset;
+        self.answered_offset = barrier.offset;
+        // The refusals of later requests may have arrived too, and count for later barriers.
+        let refused_bytes = new_bytes.min(self.refused_bytes - self.deducted_bytes);
+        self.deducted_bytes += refused_bytes;
+        let admitted_bytes = (new_bytes - refused_bytes).min(barrier.in_flight_bytes);
         let target = self.get_target_delay();
         (self.confirmations).retain(|(confirmed_at, _)| now < *confirmed_at + target);
         self.confirmations.push_back((now, admitted_bytes));
         self.confirmations.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    /// The node will admit none of the unconfirmed requests. Returns the offset of their end.
-    pub fn forget_requests(&mut self) -> u64 {
+    /// The node will admit none of the unconfirmed requests.
+    pub fn forget_requests(&mut self) {
         self.confirmed_offset = self.sent_offset;
         self.barriers.clear();
         self.limit_expires_at = Duration::ZERO;
+    }
+
+    pub fn get_sent_offset(&self) -> u64 {
         self.sent_offset as u64
     }
 }

@@ -10,7 +10,7 @@ pub struct ClientStatistics {
     /// The number of nodes that share the new requests.
     pub entry_node_count: usize,
     pub pending_count: usize,
-    /// Whether the client can reach f+1 nodes without a handshake. It opens those connections
+    /// Whether the client can reach f+2 nodes without a handshake. It opens those connections
     /// within a few seconds of its first receipt.
     pub has_standby_connections: bool,
     /// The number of times that a request was sent again, to any node.

@@ -16,6 +16,7 @@ use crate::environment::check_availability;
 use crate::fair_queue::FairQueue;
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
+use crate::steady_rate::SteadyRate;
 use crate::submission::Submission;
 
 /// The least time between two reductions of the banks' queues. A slow cluster takes its certification time.
@@ -42,6 +43,7 @@ pub struct AdmissionQueue {
     /// While the node cannot order requests, the offset of each connection's last barrier.
     held_barriers: Option<BTreeMap<ConnectionId, u64>>,
     window: WindowUsage,
+    steady_rate: SteadyRate,
     /// The bytes that have been released and have not reached the core.
     verifying_bytes: usize,
     period_started_at: Instant,
@@ -61,6 +63,7 @@ impl AdmissionQueue {
             refused: VecDeque::new(),
             held_barriers: None,
             window: WindowUsage::default(),
+            steady_rate: SteadyRate::new(now),
             verifying_bytes: 0,
             period_started_at: now,
             previous_limit_bytes: 0,
@@ -74,8 +77,9 @@ impl AdmissionQueue {
     /// Takes the request of an [`Effect::Admit`](crate::Effect::Admit). Returns it if its signature is to
     /// be checked at once.
     pub fn handle_submission(&mut self, submission: Submission) -> Option<Submission> {
-        if self.waiting.is_empty() && self.has_room() {
-            self.verifying_bytes += submission.get_window_bytes();
+        let byte_count = submission.get_window_bytes();
+        if self.waiting.is_empty() && self.has_room(byte_count) {
+            self.record_admission(byte_count);
             return Some(submission);
         }
         self.waiting.push_submission(submission);
@@ -108,6 +112,7 @@ impl AdmissionQueue {
     pub fn handle_status(&mut self, status: &ReplicaStatus, now: Instant) {
         (self.certification_ms).set_usage(status.certification_delay_ms as usize);
         self.window_bytes.set_usage(self.window.limit_bytes);
+        (self.steady_rate).finish_period(self.waiting.byte_count(), now);
         let period = MIN_PERIOD.max(Duration::from_millis(status.certification_baseline_ms));
         if let Err(refusal) = check_availability(status) {
             let submissions = self.waiting.take_all();
@@ -137,18 +142,27 @@ impl AdmissionQueue {
             let submission = self.waiting.pop_submission()?;
             return Some(Verdict::Refuse(submission, Refusal::Overloaded));
         }
-        if !self.has_room() {
+        if !self.has_room(self.waiting.get_next_bytes()?) {
             return None;
         }
         let submission = self.waiting.pop_submission()?;
-        self.verifying_bytes += submission.get_window_bytes();
+        self.record_admission(submission.get_window_bytes());
         Some(Verdict::Verify(submission))
     }
 
     /// A request of any size passes while the window is not full.
-    fn has_room(&self) -> bool {
+    fn has_room(&self, byte_count: usize) -> bool {
         let used_bytes = self.window.used_bytes + self.verifying_bytes;
-        used_bytes < self.window.limit_bytes && !self.window.is_lagging
+        // A backlog of this node's own signature checks does not show in its certificates.
+        let is_steady = self.window.is_delay_sudden
+            && self.verifying_bytes < self.window.limit_bytes / 2
+            && self.steady_rate.has_credit(byte_count);
+        (used_bytes < self.window.limit_bytes || is_steady) && !self.window.is_lagging
+    }
+
+    fn record_admission(&mut self, byte_count: usize) {
+        self.verifying_bytes += byte_count;
+        self.steady_rate.record_admission(byte_count);
     }
 
     fn finish_period(&mut self, period: Duration, now: Instant) {

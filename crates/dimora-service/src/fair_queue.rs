@@ -33,8 +33,9 @@ struct MemberQueue {
     usage_bytes: usize,
     /// The requests that have waited since the previous period.
     old_count: usize,
-    /// In the current period.
+    /// In the current period, and in the previous one. Certificates come in bursts, so the greater counts.
     served_count: usize,
+    previous_served_count: usize,
     unserved_period_count: u32,
 }
 
@@ -92,6 +93,13 @@ impl FairQueue {
         self.passed_barriers.pop_front()
     }
 
+    /// Returns the window bytes of the request that is served next.
+    pub fn get_next_bytes(&self) -> Option<usize> {
+        let (_, submitter) = self.schedule.first_key_value()?;
+        let next = self.members.get(submitter)?.submissions.front()?;
+        Some(next.get_window_bytes())
+    }
+
     pub fn pop_submission(&mut self) -> Option<Submission> {
         let (_, submitter) = self.schedule.pop_first()?;
         let member = self.members.get_mut(&submitter)?;
@@ -104,13 +112,13 @@ impl FairQueue {
     }
 
     /// Starts a new period. If `is_overloaded`, a member with a request that has waited for the whole
-    /// period keeps twice as many as it was served in it. Returns the newer ones, each member's oldest first.
+    /// period keeps twice as many as it is served per period. Returns the newer ones, each member's oldest first.
     pub fn finish_period(&mut self, is_overloaded: bool) -> Vec<Submission> {
         self.has_served = false;
         self.members.retain(|_, member| {
             member.usage_bytes -= member.usage_bytes.div_ceil(DECAY_DIVISOR);
             if member.submissions.is_empty() {
-                member.served_count = 0;
+                member.previous_served_count = std::mem::take(&mut member.served_count);
             }
             member.usage_bytes > 0 || !member.submissions.is_empty()
         });
@@ -175,7 +183,8 @@ impl MemberQueue {
         if is_overloaded && self.old_count > 0 {
             self.unserved_period_count += u32::from(self.served_count == 0);
             let min_count = usize::from(self.unserved_period_count < MAX_UNSERVED_PERIOD_COUNT);
-            let max_count = (KEPT_PERIOD_COUNT * self.served_count).max(min_count);
+            let max_count = (KEPT_PERIOD_COUNT * self.served_count.max(self.previous_served_count))
+                .max(min_count);
             let kept_count = max_count.min(self.submissions.len());
             excess.extend(self.submissions.drain(kept_count..));
             for (served_count, _) in &mut self.barriers {
@@ -184,6 +193,6 @@ impl MemberQueue {
             self.unserved_period_count %= MAX_UNSERVED_PERIOD_COUNT;
         }
         self.old_count = self.submissions.len();
-        self.served_count = 0;
+        self.previous_served_count = std::mem::take(&mut self.served_count);
     }
 }

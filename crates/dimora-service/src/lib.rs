@@ -34,6 +34,7 @@ mod receipts;
 mod recent_receipts;
 mod shard;
 mod shard_id;
+mod steady_rate;
 mod submission;
 #[cfg(test)]
 mod tests;

@@ -30,6 +30,14 @@ const BATCHES_PER_WINDOW: usize = 4;
 /// One late certificate may follow a pause, so it moves the window at most this far towards its estimate.
 const MAX_SAMPLE_WEIGHT: f64 = 0.5;
 
+/// A delay is sudden if it is at most this much above a multiple of the longest recent gap between
+/// certificates. A certificate waits for several syncs in a row, and each can cause a gap.
+const MAX_GRADUAL_DELAY: Duration = Duration::from_millis(100);
+const GAP_MULTIPLE: u32 = 3;
+
+/// A longer gap is a stall, whose backlog must wait where the banks are served fairly.
+const MAX_GAP: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug)]
 struct SealedBatch {
     height: Height,
@@ -56,6 +64,10 @@ pub struct AdmissionWindow {
     route: RouteDelay,
     sampled_at: Duration,
     queueing_until: Duration,
+    /// The longest recent time for which a batch was late and none was certified, and when that expires.
+    longest_gap: Duration,
+    gap_expires_at: Duration,
+    is_delay_sudden: bool,
 }
 
 impl AdmissionWindow {
@@ -71,6 +83,9 @@ impl AdmissionWindow {
             route: RouteDelay::default(),
             sampled_at: Duration::ZERO,
             queueing_until: Duration::ZERO,
+            longest_gap: Duration::ZERO,
+            gap_expires_at: Duration::ZERO,
+            is_delay_sudden: false,
         }
     }
 
@@ -110,6 +125,24 @@ impl AdmissionWindow {
         oldest.map_or(Duration::ZERO, |batch| {
             uptime.saturating_sub(batch.sealed_at + self.get_baseline())
         })
+    }
+
+    /// Call it at each tick.
+    pub fn classify_delay(&mut self, uptime: Duration) {
+        let delay = self.get_queueing_delay(uptime);
+        let gap = delay.min(uptime - self.sampled_at);
+        // A gap counts for as long as the delay that it has brought lasts, and does not grow.
+        let is_lasting = self.is_delay_sudden && delay > MAX_GRADUAL_DELAY;
+        if gap >= self.longest_gap || (uptime >= self.gap_expires_at && !is_lasting) {
+            self.longest_gap = gap;
+            self.gap_expires_at = uptime + RESET_TIME;
+        }
+        self.is_delay_sudden = self.longest_gap <= MAX_GAP
+            && delay <= GAP_MULTIPLE * self.longest_gap + MAX_GRADUAL_DELAY;
+    }
+
+    pub fn is_delay_sudden(&self) -> bool {
+        self.is_delay_sudden
     }
 
     /// Returns true if batches have queued in the last seconds.

@@ -64,6 +64,7 @@ impl Mempool {
             limit_bytes: self.window.limit_bytes(),
             used_bytes: self.window.uncertified_bytes() + self.queue.get_window_bytes(),
             is_lagging: self.execution_lag.is_lagging(),
+            is_delay_sudden: self.window.is_delay_sudden(),
         }
     }
 
@@ -126,6 +127,7 @@ impl Mempool {
         let operations_per_s = lanes.get_protected_rate() as usize;
         let bytes_per_s = compute_window_bytes(0, operations_per_s);
         self.window.protect_rate(bytes_per_s as f64, env.uptime());
+        self.window.classify_delay(env.uptime());
     }
 
     /// Call it whenever a lane's certified height may have risen.

@@ -3,8 +3,8 @@
 //! Nodes are ranked, and the first one that can take a request is the entry node. Requests open
 //! connections from a token bucket, so no pattern of failures causes a reconnect storm.
 //!
-//! A client in use keeps standby connections, so that it reaches f+1 nodes without a handshake. A
-//! stall makes all banks resend at once, and their handshakes would prolong it.
+//! A client in use keeps standby connections, so that it reaches f+2 nodes without a handshake. A
+//! stall or an overload makes all banks resend at once, and their handshakes would prolong it.
 
 mod outage;
 mod timeouts;
@@ -38,6 +38,7 @@ pub(crate) struct Router {
     nodes: Vec<NodeHealth>,
     pub weak_quorum: usize,
     /// The connections to keep: f more than the entry nodes, since each of f can need a successor at once.
+    /// It is at least f+2, which is how many nodes a bank uses and asks in an overload.
     pub standby_count: usize,
     /// The time at which the token bucket is full again.
     bucket_full_at: Duration,
@@ -57,7 +58,7 @@ impl Router {
             initial_ranking: ranking.clone(),
             ranking,
             weak_quorum: committee.weak_quorum(),
-            standby_count: committee.weak_quorum(),
+            standby_count: committee.weak_quorum() + 1,
             bucket_full_at: Duration::ZERO,
             last_sent_at: Duration::ZERO,
             redial_interval: rng.random_range(REDIAL_INTERVAL),
@@ -110,6 +111,7 @@ impl Router {
         let token_count = self.count_tokens(now);
         let (mut open, mut unopened) = (None, None::<NodeId>);
         let mut push_back_count = 0;
+        let is_outage = self.count_no_quorum_reports(now) >= self.weak_quorum;
         for &node in &self.ranking {
             let health = self.health(node);
             let is_full = needs_window && !health.send_window.has_room(now);
@@ -119,6 +121,11 @@ impl Router {
                 if push_back_count > self.weak_quorum {
                     break;
                 }
+            } else if health.is_awaiting_availability
+                && health.get_failure(now).is_none()
+                && is_outage
+            {
+                continue;
             } else if is_full {
                 if health.connection == ConnectionState::Open {
                     return None;
@@ -139,16 +146,16 @@ impl Router {
         {
             self.connect(node, now);
         }
-        open.or(unopened)
+        // A request that waits for a handshake across a partition would arrive just as its resend does.
+        open.or(unopened.filter(|_| !is_outage))
     }
 
     /// An outage is confirmed while f+2 nodes report no quorum. They will report its end too, so
     /// unreachable nodes are rarely dialled. Otherwise all banks' handshakes start as a partition heals.
     fn is_redial_deferred(&self, health: &NodeHealth, now: Duration) -> bool {
-        let reporters = self.nodes.iter().filter(|it| it.reports_no_quorum(now));
         health.is_unreachable()
             && health.failed_at() > now.checked_sub(self.redial_interval)
-            && reporters.count() > self.weak_quorum
+            && self.count_no_quorum_reports(now) > self.weak_quorum
     }
 
     fn count_tokens(&self, now: Duration) -> usize {
@@ -210,25 +217,21 @@ impl Router {
     }
 
     pub fn record_failure(&mut self, node: NodeId, failure: NodeFailure, now: Duration) {
-        if let NodeFailure::Refused(Refusal::NoQuorum { .. } | Refusal::NotReady) = failure {
-            self.await_availability(node);
-        }
+        let is_unavailable = matches!(
+            failure,
+            NodeFailure::Refused(Refusal::NoQuorum { .. } | Refusal::NotReady)
+        );
+        let report_count = self.count_no_quorum_reports(now);
         let jitter = self.rng.random_range(0.7..1.3);
         self.health_mut(node).record_failure(failure, jitter, now);
         self.health_mut(node).was_client_late = self.scheduling_delay.is_excessive();
-    }
-
-    /// The end of an outage then reaches the client at once, and not only after its back-off.
-    fn await_availability(&mut self, node: NodeId) {
-        let health = self.health_mut(node);
-        let offset = health.send_window.forget_requests();
-        if health.connection == ConnectionState::Open
-            && !health.send_window.is_disabled
-            && !health.is_awaiting_availability
+        if is_unavailable {
+            self.health_mut(node).send_window.forget_requests();
+            self.await_availability(node);
+        }
+        if report_count < self.weak_quorum && self.count_no_quorum_reports(now) == self.weak_quorum
         {
-            health.is_awaiting_availability = true;
-            let barrier = ClientMessage::Barrier { offset };
-            self.effects.push_back(Effect::Send(node, barrier));
+            (self.ranking.clone().into_iter()).for_each(|other| self.await_availability(other));
         }
     }
 
@@ -287,9 +290,15 @@ impl Router {
         }
     }
 
+    /// Returns true if a resend to f+1 nodes needs no handshake.
     pub fn has_standby_connections(&self, now: Duration) -> bool {
+        self.has_connections_to(self.weak_quorum, now)
+    }
+
+    /// Returns true if the connections to the best `node_count` standby nodes are open.
+    pub fn has_connections_to(&self, node_count: usize, now: Duration) -> bool {
         self.list_standby_nodes(now)
-            .take(self.weak_quorum)
+            .take(node_count)
             .all(|node| self.health(node).connection == ConnectionState::Open)
     }
 }

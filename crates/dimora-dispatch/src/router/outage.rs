@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use dimora_types::NodeId;
+use dimora_types::{ClientMessage, NodeId};
 
 use super::Router;
+use crate::effect::Effect;
 use crate::error::NodeFailures;
 use crate::health::{ConnectionState, NodeHealth};
 
@@ -18,6 +19,25 @@ impl Router {
                 Some((NodeId(index), health.get_failure(now)?.clone()))
             });
         NodeFailures(failures.collect())
+    }
+
+    pub(super) fn count_no_quorum_reports(&self, now: Duration) -> usize {
+        let reporters = self.nodes.iter().filter(|it| it.reports_no_quorum(now));
+        reporters.count()
+    }
+
+    /// Sends a barrier, which the node returns once it can order requests. So the end of an outage reaches
+    /// the client before its back-off is over, and no request waits in a connection across a partition.
+    pub(super) fn await_availability(&mut self, node: NodeId) {
+        let health = self.health_mut(node);
+        if health.connection == ConnectionState::Open
+            && !health.send_window.is_disabled
+            && !std::mem::replace(&mut health.is_awaiting_availability, true)
+        {
+            let offset = health.send_window.get_sent_offset();
+            let barrier = ClientMessage::Barrier { offset };
+            self.effects.push_back(Effect::Send(node, barrier));
+        }
     }
 
     /// Returns true if f+2 nodes have recently refused the bank as overloaded or queued its requests, which

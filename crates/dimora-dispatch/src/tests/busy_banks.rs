@@ -64,7 +64,7 @@ fn number_of_entry_nodes_follows_the_rate_up_to_f_plus_1() {
         let statistics = model.dispatcher.get_statistics();
         assert_eq!(statistics.entry_node_count, lanes.len());
         assert_eq!(statistics.resend_count + statistics.move_count, 0);
-        assert_eq!(model.count_connections(), lanes.len() + 4);
+        assert_eq!(model.count_connections(), lanes.len().max(2) + 4);
     }
 }
 

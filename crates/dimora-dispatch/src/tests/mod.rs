@@ -56,7 +56,7 @@ fn create_persistent_model() -> Model {
 }
 
 #[test]
-fn healthy_cluster_gets_each_request_once_and_f_standby_connections() {
+fn healthy_cluster_gets_each_request_once_and_f_plus_1_standby_connections() {
     let mut model = create_default_model();
     model.run(5000, 500);
     model.run(500, 0);
@@ -66,7 +66,7 @@ fn healthy_cluster_gets_each_request_once_and_f_standby_connections() {
             model.submit_count,
             model.count_connections()
         ),
-        (500, 500, 5)
+        (500, 500, 6)
     );
 }
 
@@ -93,7 +93,7 @@ fn stall_causes_a_constant_number_of_resends_and_no_move() {
     model.run(4000, 0);
     assert_eq!(
         (model.count_receipts(), model.count_connections()),
-        (3000, 5)
+        (3000, 6)
     );
     assert_eq!(model.dispatcher.get_statistics().move_count, 0);
 }

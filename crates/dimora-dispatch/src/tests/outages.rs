@@ -199,7 +199,7 @@ fn long_outage_reuses_its_connections() {
         );
         model.modes.fill(Mode::Correct);
         model.run(20_000, 20);
-        assert!(model.count_connections() <= 5);
+        assert!(model.count_connections() <= 6);
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use dimora_types::Refusal;
+
 use super::model::{LATENCY, Mode, Model};
-use super::{NO_QUORUM, create_default_model};
+use super::{NO_QUORUM, create_default_model, create_waiting_model};
 use crate::error::DispatchError;
 
 /// The f+2 nodes that a bank uses in an overload admit this much together.
@@ -89,6 +91,20 @@ fn stall_of_the_admission_fails_no_request() {
     model.modes.fill(Mode::Admitting(5));
     model.run(4000, 2 * CAPACITY_PER_S);
     assert_all_settle(&mut model);
+}
+
+/// The requests are too few for a barrier, until their refusals close the window.
+#[test]
+fn refusals_of_a_small_burst_leave_no_window_closed() {
+    let mut model = create_waiting_model();
+    model.run(3000, 9);
+    model.modes.fill(Mode::Refusing(Refusal::Overloaded));
+    model.run(10, 20);
+    model.run(250, 0);
+    assert!(model.dispatcher.parked.len() > 15);
+    model.modes.fill(Mode::Correct);
+    model.run(1000, 0);
+    assert_eq!(model.count_receipts(), 29);
 }
 
 #[test]

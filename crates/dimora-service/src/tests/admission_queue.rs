@@ -38,7 +38,7 @@ impl QueueFixture {
         self.queue.handle_window(WindowUsage {
             limit_bytes,
             used_bytes: limit_bytes - request_count * self.request_bytes,
-            is_lagging: false,
+            ..WindowUsage::default()
         });
     }
 
@@ -190,8 +190,8 @@ fn node_that_lags_or_does_not_vote_refuses_what_waits() {
     fixture.service.status.role = Role::Voting;
     fixture.queue.handle_window(WindowUsage {
         limit_bytes: 1 << 20,
-        used_bytes: 0,
         is_lagging: true,
+        ..WindowUsage::default()
     });
     let digests = fixture.push_requests(1, 3);
     assert_eq!(digests.len(), 3);
@@ -255,4 +255,35 @@ fn unavailable_node_holds_the_last_barrier_of_each_open_connection() {
     fixture.service.status.role = Role::Voting;
     fixture.finish_period();
     assert_eq!(fixture.returned_offsets, [1, 3]);
+}
+
+/// Returns how many of 200 requests pass a full window, after 3 s with 100 requests per period.
+fn count_passing_after_steady_load(is_delay_sudden: bool, verifying_count: usize) -> usize {
+    let mut fixture = QueueFixture::new();
+    for _ in 0..30 {
+        fixture.set_room(100);
+        assert_eq!(fixture.push_requests(1, 100), []);
+        fixture.queue.handle_verified(100 * fixture.request_bytes);
+        fixture.finish_period();
+    }
+    fixture.set_room(verifying_count);
+    fixture.push_requests(1, verifying_count);
+    let limit_bytes = 1000 * fixture.request_bytes;
+    fixture.queue.handle_window(WindowUsage {
+        limit_bytes,
+        used_bytes: limit_bytes,
+        is_lagging: false,
+        is_delay_sudden,
+    });
+    fixture
+        .queue
+        .handle_status(&fixture.service.status, fixture.service.now + PERIOD);
+    200 - fixture.push_requests(1, 200).len()
+}
+
+#[test]
+fn steady_load_passes_a_full_window_unless_a_queue_is_growing() {
+    assert_eq!(count_passing_after_steady_load(true, 0), 200);
+    assert_eq!(count_passing_after_steady_load(false, 0), 0);
+    assert_eq!(count_passing_after_steady_load(true, 500), 0);
 }

@@ -134,7 +134,8 @@ fn longer_route_limits_the_load_for_a_few_round_trips_only() {
     }
 }
 
-/// Known issue: the window opens only as the late certificates arrive.
+/// Known issue: the window opens only as the late certificates arrive. The service's steady rate makes up
+/// for that only if no gap between two certificates exceeds `MAX_GAP`.
 #[test]
 #[should_panic(expected = "a longer route limits the load")]
 fn longer_route_or_pause_refuses_nothing() {

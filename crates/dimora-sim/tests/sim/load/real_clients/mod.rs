@@ -6,3 +6,4 @@ pub mod fixture;
 mod full_lanes;
 pub mod outages;
 pub mod overload;
+mod sudden_delays;
