@@ -156,6 +156,7 @@ pub fn run_scenario(
         events: run.events,
         testbed_cpu_s,
         generator_threads: run.generator_threads.unwrap_or_default(),
+        duplicate_percent: audit.ledger.duplicate_percent,
         ..audit.observations
     };
     let mut report = Report::build(scenario, &history, &terms, observations);

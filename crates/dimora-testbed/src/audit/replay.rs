@@ -139,6 +139,13 @@ impl StoredLogs {
     }
 }
 
+fn compute_duplicate_percent(mut request_keys: Vec<u64>) -> f64 {
+    let ordered_count = request_keys.len();
+    request_keys.par_sort_unstable();
+    request_keys.dedup();
+    100.0 * (ordered_count - request_keys.len()) as f64 / ordered_count.max(1) as f64
+}
+
 /// `ledger` is the state before block 1.
 pub fn replay_ledger(
     deployment: &Deployment,
@@ -158,6 +165,7 @@ pub fn replay_ledger(
         ..ReplayStore::default()
     };
     let mut view = View::default();
+    let mut request_keys = Vec::new();
     let last_height = readers
         .iter()
         .map(Reader::get_last_height)
@@ -185,6 +193,11 @@ pub fn replay_ledger(
             );
             break;
         };
+        request_keys.extend(
+            block
+                .requests()
+                .map(|it| u64::from_le_bytes(it.digest().truncate())),
+        );
         ledger
             .execute_block(&mut store, &block)
             .with_context(|| format!("cannot execute block {height}"))?;
@@ -207,6 +220,7 @@ pub fn replay_ledger(
         apply_evidence(evidence, deployment.cluster.committee(), views, violations);
     }
     Ok(LedgerImage {
+        duplicate_percent: Some(compute_duplicate_percent(request_keys)),
         accounts: store.accounts,
         balance_changes: Vec::new(),
         chains,

@@ -25,6 +25,8 @@ use crate::history::{AccountSnapshot, History, Purpose};
 /// The ledger as the nodes hold it after a run.
 #[derive(Clone, Debug, Default)]
 pub struct LedgerImage {
+    /// The share of the ordered requests that repeat an earlier one, if the blocks were read.
+    pub duplicate_percent: Option<f64>,
     /// Indexed by the bank's id minus 1. Empty if the ledger is pruned.
     pub accounts: Vec<Account>,
     /// Takes the place of `accounts` if the ledger is pruned.

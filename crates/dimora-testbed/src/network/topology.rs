@@ -69,6 +69,8 @@ impl Topology {
         let ingress = build_capacities();
         let mut routes = BTreeMap::new();
         for source in 0..regions.len() {
+            let bank_mbit_s = network.bank_mbit_s.filter(|_| source >= node_count);
+            let bank_uplink = bank_mbit_s.map(|rate| Capacity::new(rate.0));
             for target in (0..regions.len()).filter(|it| *it != source) {
                 let mut rtt = network.rtt_ms[regions[source]][regions[target]].as_milliseconds();
                 let mut capacities = Vec::new();
@@ -76,6 +78,7 @@ impl Topology {
                     capacities.extend(egress[source].iter().chain(&ingress[target]).cloned());
                 } else if source.min(target) < node_count {
                     rtt += network.bank_rtt_ms.as_milliseconds();
+                    capacities.extend(bank_uplink.clone());
                 } else {
                     continue;
                 }

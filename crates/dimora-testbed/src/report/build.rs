@@ -78,6 +78,7 @@ impl Report {
             replayed_old_id_count: (history.transfers.iter())
                 .filter(|call| call.purpose == Purpose::OldId && call.result.is_some())
                 .count(),
+            duplicate_percent: observed.duplicate_percent,
             is_presigned: scenario.is_presigned,
             goodput_per_s: measure_goodput_per_s(scenario, history),
             attempt_ms: Latency::measure(

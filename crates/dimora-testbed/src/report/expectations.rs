@@ -99,6 +99,11 @@ pub fn check_expectations(scenario: &Scenario, report: &Report, violations: &Vio
             compute_percent(report.transfers.rejected, report.transfers.submitted),
         ),
         (
+            "max_duplicate_percent",
+            expect.max_duplicate_percent.map(|it| Quantity(it.0)),
+            report.duplicate_percent.unwrap_or(f64::INFINITY),
+        ),
+        (
             "min_goodput_per_s",
             scale_rate(expect.min_goodput_per_s),
             report.goodput_per_s,

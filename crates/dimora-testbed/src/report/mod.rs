@@ -47,6 +47,7 @@ pub struct Report {
     pub is_presigned: bool,
     /// The preloaded transfers that were sent again and answered.
     pub replayed_old_id_count: usize,
+    pub duplicate_percent: Option<f64>,
     /// Payments whose receipt arrived during the load, or during `expect.goodput_window_s`.
     pub goodput_per_s: f64,
     /// From each submission to the client library until its receipt, refusal or timeout.
@@ -155,6 +156,7 @@ pub struct FiredEvent {
 /// What the runner observed, apart from the history.
 #[derive(Debug, Default)]
 pub struct Observations {
+    pub duplicate_percent: Option<f64>,
     pub faults: FaultLog,
     pub events: Vec<FiredEvent>,
     /// One per second.

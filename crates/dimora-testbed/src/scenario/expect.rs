@@ -32,6 +32,7 @@ pub struct Expect {
     pub max_node_cores: Option<Quantity>,
     /// Limits `transfers.rejected` as a share of `transfers.submitted`.
     pub max_rejected_percent: Option<Percent>,
+    pub max_duplicate_percent: Option<Percent>,
     pub min_goodput_per_s: Option<Quantity>,
     /// The period over which `goodput_per_s` is measured, instead of the whole load.
     pub goodput_window_s: Option<[Quantity; 2]>,

@@ -19,6 +19,8 @@ pub struct Network {
     pub bank_rtt_ms: Quantity,
     /// Limits what a node sends to its peers, and separately what it receives from them.
     pub node_mbit_s: Option<Quantity>,
+    /// Limits what the banks of one generator and region send together. The busiest bank has its own generator.
+    pub bank_mbit_s: Option<Quantity>,
     /// The share of packets that each direction of each link drops, the banks' links included.
     #[serde(default)]
     pub loss_percent: Percent,
@@ -35,6 +37,7 @@ impl Network {
             jitter_ms: Quantity(0.0),
             bank_rtt_ms: Quantity(0.0),
             node_mbit_s: None,
+            bank_mbit_s: None,
             loss_percent: Percent::default(),
             lacks_bbr: false,
         }
@@ -69,6 +72,10 @@ impl Network {
         ensure!(
             self.node_mbit_s != Some(Quantity(0.0)),
             "node_mbit_s must be above 0"
+        );
+        ensure!(
+            self.bank_mbit_s != Some(Quantity(0.0)),
+            "bank_mbit_s must be above 0"
         );
         Ok(())
     }
