@@ -11,6 +11,10 @@ use crate::pending::Holder;
 use crate::pings::Upload;
 use crate::uploads::LARGE_REQUEST_BYTES;
 
+/// How long a request waits for a send window to open, before it goes to further nodes. A hostile node
+/// can keep its window full without being late.
+const MAX_OPENING_WAIT: Duration = Duration::from_millis(100);
+
 impl Dispatcher {
     /// Sends a request to one more node. Returns false if no node can take it now.
     pub(crate) fn add_holder(&mut self, sequence: u64, now: Duration) -> bool {
@@ -33,6 +37,9 @@ impl Dispatcher {
             }
         }
         let needs_window = pending.needs_send_window();
+        if needs_window && now >= pending.parked_at + MAX_OPENING_WAIT {
+            self.router.mark_full_windows(now);
+        }
         let node = shared_node
             .or_else(|| self.router.select_node(avoided, needs_window, now))
             .or_else(|| self.router.select_node(excluded, needs_window, now));

@@ -20,6 +20,9 @@ const MIN_WINDOW_BYTES: usize = 128;
 /// The queue that the window leaves ahead of the node's admission. A node refuses one of twice this length.
 const QUEUE_DELAY: Duration = Duration::from_millis(80);
 
+/// For how long a late barrier shows a queue.
+const QUEUE_LIFETIME: Duration = Duration::from_millis(400);
+
 /// For how long a measured window holds.
 const WINDOW_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -47,7 +50,6 @@ pub(crate) struct SendWindow {
     pub is_disabled: bool,
     limit_bytes: usize,
     limit_expires_at: Duration,
-    /// The last late barrier counts as a sign of a queue until this time.
     queueing_until: Duration,
     sent_offset: usize,
     confirmed_offset: usize,
@@ -92,6 +94,10 @@ impl SendWindow {
     pub fn is_queueing(&self, now: Duration) -> bool {
         let is_reduced = self.get_limit_bytes(now) < INITIAL_WINDOW_BYTES;
         is_reduced || now < self.queueing_until || self.has_overdue_barrier(now)
+    }
+
+    pub fn record_queue(&mut self, now: Duration) {
+        self.queueing_until = now + QUEUE_LIFETIME;
     }
 
     /// Keeps the window from returning to its initial size, and makes one without a measurement start
@@ -178,7 +184,7 @@ impl SendWindow {
         let admitted_bytes = barrier.in_flight_bytes.saturating_sub(refused_bytes);
         let estimate = (admitted_bytes as f64 * target.div_duration_f64(delay)) as usize;
         if delay > target {
-            self.queueing_until = now + 4 * target;
+            self.record_queue(now);
             // After a stall the node admits everything at once, which the delay alone does not show.
             self.limit_bytes = estimate.max(recent_bytes).max(MIN_WINDOW_BYTES);
         } else if MAX_GROWTH_FACTOR * admitted_bytes >= limit_bytes {

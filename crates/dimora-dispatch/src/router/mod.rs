@@ -191,6 +191,14 @@ impl Router {
             .push_back(Effect::Send(node, ClientMessage::Ping));
     }
 
+    /// Makes every full send window count as queueing.
+    pub fn mark_full_windows(&mut self, now: Duration) {
+        let windows = self.nodes.iter_mut().map(|health| &mut health.send_window);
+        for window in windows.filter(|window| !window.has_room(now)) {
+            window.record_queue(now);
+        }
+    }
+
     pub fn send_due_barrier(&mut self, node: NodeId, now: Duration) {
         let health = self.health_mut(node);
         if health.connection == ConnectionState::Open

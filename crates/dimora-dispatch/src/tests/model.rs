@@ -36,6 +36,8 @@ pub enum Mode {
     /// Orders a request only if it arrives together with a correct node's copy, as a sample does.
     TakingTurns,
     Delaying(Duration),
+    /// Adds this much to each request, and returns each barrier only together with the receipts.
+    DelayingBarriers(Duration),
     WithholdingReceipts,
     /// Holds requests until just before the resend delay, and then closes the connection.
     DisconnectingLate,
@@ -268,7 +270,8 @@ impl Model {
                     false
                 }
                 (Message::Submit(digest), _) => {
-                    let delay = if let Mode::Delaying(delay) = mode {
+                    let delay = if let Mode::Delaying(delay) | Mode::DelayingBarriers(delay) = mode
+                    {
                         delay
                     } else {
                         Duration::ZERO
@@ -300,6 +303,11 @@ impl Model {
                     Message::Barrier(_),
                     Mode::Refusing(Refusal::NoQuorum { .. } | Refusal::NotReady),
                 ) => true,
+                (Message::Barrier(_), Mode::DelayingBarriers(delay))
+                    if now < *received_at + *delay + self.latency =>
+                {
+                    true
+                }
                 (Message::Barrier(offset), _) => {
                     dispatcher.handle_barrier(node, *offset, now);
                     false

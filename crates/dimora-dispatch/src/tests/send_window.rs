@@ -139,3 +139,15 @@ fn backlog_of_an_outage_is_sent_as_soon_as_a_node_has_a_quorum() {
         assert!(model.dispatcher.parked.is_empty(), "{duration_ms} ms");
     }
 }
+
+/// The node keeps its window from opening, without ever being late with a barrier.
+#[test]
+fn entry_node_that_delays_its_barriers_keeps_no_request_in_the_client() {
+    let mut model = create_default_model();
+    model.run(3000, 30);
+    model.modes[0] = Mode::DelayingBarriers(Duration::from_millis(130));
+    model.run(4000, 60_000);
+    assert_all_settle(&mut model);
+    let wait = model.get_longest_wait();
+    assert!(wait < Duration::from_millis(600), "{wait:?}");
+}

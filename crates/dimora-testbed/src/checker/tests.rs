@@ -46,6 +46,7 @@ impl Run {
                 ..History::default()
             },
             ledger: LedgerImage {
+                duplicate_percent: None,
                 accounts: vec![
                     Account {
                         opening,
