@@ -11,6 +11,7 @@ mod page_exchange;
 mod peer_queues;
 mod peer_repairs;
 mod peer_source;
+mod peer_speeds;
 mod rebuild_backoff;
 mod state_exchange;
 mod state_inbox;

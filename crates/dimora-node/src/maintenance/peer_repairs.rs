@@ -11,7 +11,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::pacing::IDLE_INTERVAL;
 use super::page_exchange::PeerPages;
-use super::peer_source::{PeerPlan, PeerSource};
+use super::peer_source::{PeerPlan, PeerSource, SlowPeerPolicy};
+use super::peer_speeds::PeerSpeeds;
 use super::rebuild_backoff::RebuildBackoff;
 use crate::context::Context;
 use crate::peers::{OutboundLinks, compute_silence_timeout};
@@ -51,6 +52,7 @@ impl PeerRepairs {
             plan: PeerPlan {
                 peers,
                 timeout_factor: 1,
+                speeds: PeerSpeeds::default(),
             },
             pruned_block_count: 1,
             rebuild_backoff: RebuildBackoff::default(),
@@ -143,7 +145,7 @@ impl PeerRepairs {
                 self.rebuild_backoff.failed_height = None;
             }
         }
-        (self.plan.peers, self.pruned_block_count) = (source.list_peers(), 1);
+        (self.plan.peers, self.pruned_block_count) = (source.plan().peers.clone(), 1);
         match result {
             Ok(()) => {
                 self.pruned_block_count = source.get_request_block_count();
@@ -170,8 +172,9 @@ impl PeerRepairs {
     ) -> Result<bool, StorageError> {
         let committee = &self.context.current_nodes.borrow().committee().clone();
         let send = |envelope: &_| self.outbound.send(envelope);
-        let mut has_timed_out = false;
-        for _ in 0..self.plan.peers.len() {
+        self.plan.speeds.expire_rates(Instant::now());
+        let (mut has_timed_out, mut failure_count) = (false, 0);
+        while failure_count < self.plan.peers.len() {
             let peer = self.plan.peers[0];
             let mut source = PeerSource::new(
                 &self.context.repair_inbox,
@@ -183,12 +186,18 @@ impl PeerRepairs {
             if self.context.check_availability().is_ok() {
                 source.enable_pipelining(1);
             }
+            // After a forgery, blocks from several peers would hide whose it is.
+            source.set_slow_peer_policy(match failure_count {
+                0 => SlowPeerPolicy::Switch,
+                _ => SlowPeerPolicy::Abandon,
+            });
             let result = maintenance.repair_blocks(heights.clone(), committee, &mut source);
+            self.plan.speeds = source.plan().speeds.clone();
             has_timed_out |= source.has_timed_out();
             match result {
                 Ok(()) => {
                     // A peer that is down or has pruned the blocks would delay the next repair again.
-                    self.plan.peers = source.list_peers();
+                    self.plan.peers.clone_from(&source.plan().peers);
                     tracing::info!(?heights, "a damaged or missing log segment is repaired");
                     self.context.metrics.repaired_segments.inc();
                     return Ok(true);
@@ -196,10 +205,18 @@ impl PeerRepairs {
                 Err(RepairError::Storage(error)) if error.is_damage() => break,
                 Err(RepairError::Storage(error)) => return Err(error),
                 Err(_) if self.stop_signal.is_cancelled() => return Ok(false),
+                Err(_) if source.is_abandoned() => {
+                    self.plan.peers.clone_from(&source.plan().peers);
+                    continue;
+                }
                 Err(RepairError::Unavailable(_)) => break,
                 Err(error) => tracing::debug!(?heights, %peer, %error, "a repair failed"),
             }
+            if let Some(supplier) = source.find_sole_supplier() {
+                self.plan.speeds.record_failure(supplier, Instant::now());
+            }
             self.plan.peers.rotate_left(1);
+            failure_count += 1;
         }
         if has_timed_out {
             self.plan.timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * self.plan.timeout_factor);

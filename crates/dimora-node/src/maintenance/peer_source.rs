@@ -2,7 +2,7 @@
 //!
 //! The core ignores blocks that it has delivered, so the links pass a copy of them here.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::pacing::STOP_POLL_INTERVAL;
 use super::page_exchange::PageInbox;
 use super::state_inbox::StateInbox;
+use super::peer_speeds::PeerSpeeds;
 use crate::peers::compute_silence_timeout;
 
 /// The largest block of 13 lanes fits. Later messages of the same request are dropped.
@@ -26,6 +27,9 @@ const MAX_RESPONSE_BYTES: usize = 192 << 20;
 
 /// Added to the size of each message, so that the limit also bounds their number.
 const MESSAGE_OVERHEAD_BYTES: usize = 1 << 10;
+
+/// A block counts this much in a peer's speed, besides its batches.
+const PROPOSAL_COST_BYTES: usize = 16 << 10;
 
 /// The most blocks in one fetch.
 const FETCH_BLOCK_COUNT: u16 = 64;
@@ -55,6 +59,17 @@ pub struct PeerPlan {
     /// Multiplies the timeouts. It grows only if no peer is fast enough, so hostile ones cannot raise it
     /// while a correct one delivers.
     pub timeout_factor: u32,
+    pub(super) speeds: PeerSpeeds,
+}
+
+/// What a source does when another peer may be faster than the current one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SlowPeerPolicy {
+    Keep,
+    /// The other peer supplies the next blocks.
+    Switch,
+    /// The source supplies no more, so that the other peer can start again and alone be blamed for a forgery.
+    Abandon,
 }
 
 type FetchedProposal = (Arc<SignedProposal>, Option<Arc<BlockCertificate>>);
@@ -138,6 +153,10 @@ pub struct PeerSource<'a> {
     max_block_count: u16,
     /// True if a response had begun and did not end in time.
     has_timed_out: bool,
+    slow_peer_policy: SlowPeerPolicy,
+    is_abandoned: bool,
+    /// The peers whose proposals it has returned.
+    suppliers: BTreeSet<NodeId>,
 }
 
 impl<'a> PeerSource<'a> {
@@ -160,7 +179,28 @@ impl<'a> PeerSource<'a> {
             request_block_count: 1,
             max_block_count: BASE_BLOCK_COUNT,
             has_timed_out: false,
+            slow_peer_policy: SlowPeerPolicy::Keep,
+            is_abandoned: false,
+            suppliers: BTreeSet::new(),
         }
+    }
+
+    pub fn set_slow_peer_policy(&mut self, policy: SlowPeerPolicy) {
+        self.slow_peer_policy = policy;
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.is_abandoned
+    }
+
+    /// Returns the plan with what this source has learned.
+    pub fn plan(&self) -> &PeerPlan {
+        &self.plan
+    }
+
+    /// Returns the peer that has supplied all proposals, if there is one.
+    pub fn find_sole_supplier(&self) -> Option<NodeId> {
+        (self.suppliers.first().copied()).filter(|_| self.suppliers.len() == 1)
     }
 
     /// For a long run of consecutive blocks, whose first request has `block_count` of them.
@@ -175,11 +215,6 @@ impl<'a> PeerSource<'a> {
 
     pub fn has_requested(&self, height: Height) -> bool {
         self.check_response(|response| response.heights.contains(&height))
-    }
-
-    /// Returns the peers in the order of their last answers.
-    pub fn list_peers(&self) -> Vec<NodeId> {
-        self.plan.peers.clone()
     }
 
     pub fn has_timed_out(&self) -> bool {
@@ -258,6 +293,34 @@ impl<'a> PeerSource<'a> {
         None
     }
 
+    /// Moves a peer to the front that may be faster than the one that has just been measured.
+    fn replace_slow_peer(&mut self) {
+        let PeerPlan { peers, speeds, .. } = &mut self.plan;
+        if self.slow_peer_policy != SlowPeerPolicy::Keep
+            && let Some(successor) = speeds.select_successor(peers, Instant::now())
+        {
+            peers.sort_by_key(|peer| *peer != successor);
+            self.is_abandoned = self.slow_peer_policy == SlowPeerPolicy::Abandon;
+        }
+    }
+
+    /// Like [`Self::fetch_item`], and records the peer's speed. `measure` gives the bytes that an item counts.
+    fn fetch_measured_item<T>(
+        &mut self,
+        (peer, height): (NodeId, Height),
+        find: impl Fn(&Response) -> Option<T>,
+        measure: impl FnOnce(&T) -> usize,
+    ) -> Option<T> {
+        let start = Instant::now();
+        let found = self.fetch_item(peer, height, find);
+        let speeds = &mut self.plan.speeds;
+        match &found {
+            Some(item) => speeds.record_wait(peer, start.elapsed(), measure(item)),
+            None => speeds.record_failure(peer, Instant::now()),
+        }
+        found
+    }
+
     /// Returns an item of block `height`, from the current response or from a new one.
     fn fetch_item<T>(
         &mut self,
@@ -292,20 +355,27 @@ fn ask_in_order<T>(peers: &mut [NodeId], mut ask: impl FnMut(NodeId) -> Option<T
 
 impl RepairSource for PeerSource<'_> {
     fn fetch_proposal(&mut self, height: Height) -> Option<FetchedProposal> {
+        if !self.has_requested(height) {
+            self.replace_slow_peer();
+        }
+        if self.is_abandoned {
+            return None;
+        }
         let mut peers = std::mem::take(&mut self.plan.peers);
         let found = ask_in_order(&mut peers, |peer| {
             self.current_block = Some((peer, height));
-            self.fetch_item(peer, height, |it| it.proposals.get(&height).cloned())
+            let find = |response: &Response| response.proposals.get(&height).cloned();
+            let found = self.fetch_measured_item((peer, height), find, |_| PROPOSAL_COST_BYTES)?;
+            self.suppliers.insert(peer);
+            Some(found)
         });
         self.plan.peers = peers;
         found
     }
 
     fn fetch_batch(&mut self, digest: &Digest) -> Option<Arc<SignedBatch>> {
-        let (peer, height) = self.current_block?;
-        self.fetch_item(peer, height, |response| {
-            response.batches.get(digest).cloned()
-        })
+        let find = |response: &Response| response.batches.get(digest).cloned();
+        self.fetch_measured_item(self.current_block?, find, |batch| batch.payload_bytes())
     }
 }
 
@@ -316,146 +386,4 @@ impl Drop for PeerSource<'_> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
-
-    use dimora_ledger::testing::TestCluster;
-    use dimora_types::{Block, Timestamp};
-
-    use super::*;
-
-    fn fetch_blocks(
-        heights: &[Height],
-        block_bytes: usize,
-        has_silent_peer: bool,
-    ) -> (Vec<Range<Height>>, Vec<NodeId>) {
-        fetch_blocks_with(heights, block_bytes, |source| {
-            source.plan.peers = (u8::from(!has_silent_peer)..2).map(NodeId).collect();
-        })
-    }
-
-    /// Fetches `heights` from node 1, which sends each block `block_bytes` long. No other peer answers.
-    /// Returns the requests to node 1, and the new order of the peers.
-    fn fetch_blocks_with(
-        heights: &[Height],
-        block_bytes: usize,
-        configure: impl FnOnce(&mut PeerSource<'_>),
-    ) -> (Vec<Range<Height>>, Vec<NodeId>) {
-        let (cluster, mut blocks) = (TestCluster::new(4, 1), Vec::<Block>::new());
-        for _ in 0..300 {
-            blocks.push(cluster.build_block(blocks.last(), Timestamp(1), Vec::new()));
-        }
-        let (inbox, requests) = (RepairInbox::default(), RefCell::new(Vec::new()));
-        let send = |envelope: &Envelope| {
-            let (
-                Recipient::Node(NodeId(1)),
-                PeerMessage::Fetch(Fetch::Blocks {
-                    first_height,
-                    count,
-                    ..
-                }),
-            ) = (&envelope.recipient, &envelope.message)
-            else {
-                return;
-            };
-            let heights = *first_height..first_height + Height::from(*count);
-            assert!((1..=FETCH_BLOCK_COUNT).contains(count));
-            let request = inbox.response.lock().as_ref().unwrap().heights.clone();
-            (requests.borrow_mut()).extend((request.start == heights.start).then_some(request));
-            for block in heights.rev().map(|height| &blocks[height as usize - 1]) {
-                let message = PeerMessage::Block {
-                    proposal: block.proposal.clone(),
-                    certificate: None,
-                };
-                inbox.offer_message(NodeId(1), &message, block_bytes);
-                for batch in &block.batches {
-                    inbox.offer_message(NodeId(1), &PeerMessage::Batch(batch.clone()), 0);
-                }
-            }
-        };
-        let plan = PeerPlan {
-            peers: vec![NodeId(1)],
-            timeout_factor: 1,
-        };
-        let stop_signal = CancellationToken::new();
-        let mut source = PeerSource::new(&inbox, &send, &stop_signal, plan, 301);
-        configure(&mut source);
-        for &height in heights {
-            assert!(source.fetch_proposal(height).is_some());
-            let digest = blocks[height as usize - 1].batches[0].digest();
-            assert!(source.fetch_batch(&digest).is_some(), "{height}");
-        }
-        (requests.take(), source.list_peers())
-    }
-
-    #[test]
-    fn a_request_grows_only_while_consecutive_blocks_are_needed() {
-        let (requests, _) = fetch_blocks(&[1, 2, 3, 4, 20, 30], 0, false);
-        assert_eq!(requests, [1..2, 2..4, 4..8, 20..21, 30..31]);
-    }
-
-    #[test]
-    fn pipelining_takes_three_fetches_per_round_trip_unless_the_blocks_are_large() {
-        let heights: Vec<_> = (1..=300).collect();
-        let list_requests = |block_bytes, block_count| {
-            fetch_blocks_with(&heights, block_bytes, |it| {
-                it.enable_pipelining(block_count)
-            })
-            .0
-        };
-        assert_eq!(list_requests(0, 96), [1..97, 97..289, 289..301]);
-        assert_eq!(list_requests(0, 32)[..3], [1..33, 33..97, 97..225]);
-        assert_eq!(list_requests(1 << 20, 32)[..3], [1..33, 33..65, 65..97]);
-        assert_eq!(fetch_blocks(&heights, 0, false).0[5..7], [32..64, 64..96]);
-    }
-
-    /// A known issue: a request waits for the previous response, and a peer queues three fetches.
-    #[test]
-    #[should_panic(expected = "the ledger outruns the rebuild")]
-    fn a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second() {
-        let heights: Vec<_> = (1..=300).collect();
-        let configure = |it: &mut PeerSource<'_>| it.enable_pipelining(MAX_PIPELINED_BLOCK_COUNT);
-        let round_trip_count = fetch_blocks_with(&heights, 0, configure).0.len();
-        // Each round trip is followed by a pause of the same length.
-        let new_block_count = 2 * 100 * round_trip_count;
-        assert!(
-            new_block_count < heights.len(),
-            "the ledger outruns the rebuild"
-        );
-    }
-
-    #[test]
-    fn a_response_that_exceeds_its_limit_before_the_batches_is_requested_alone() {
-        let (requests, _) = fetch_blocks(&[1, 2, 3], MAX_RESPONSE_BYTES / 2, false);
-        assert_eq!(requests, [1..2, 2..4, 2..3, 3..4]);
-    }
-
-    #[test]
-    fn the_next_repair_asks_the_supplier_first() {
-        assert_eq!(fetch_blocks(&[1], 0, true).1, [NodeId(1), NodeId(0)]);
-    }
-
-    /// A known issue: a hostile peer that answers within the timeouts keeps its position.
-    #[test]
-    #[should_panic(expected = "only the slow peer is asked")]
-    fn a_fast_peer_replaces_a_slow_one() {
-        let mut peers = [0, 1].map(NodeId);
-        let ask = |peer| {
-            std::thread::sleep(STOP_POLL_INTERVAL * u32::from(peer == NodeId(0)));
-            Some(peer)
-        };
-        let is_replaced = (0..32).any(|_| ask_in_order(&mut peers, ask) == Some(NodeId(1)));
-        assert!(is_replaced, "only the slow peer is asked");
-    }
-
-    #[test]
-    fn correct_peers_that_lack_different_blocks_are_asked_before_the_last_peer() {
-        let mut peers = [0, 1, 2].map(NodeId);
-        let suppliers = [0, 1, 0].map(|lacking_index| {
-            let ask = |peer| (peer != NodeId(lacking_index)).then_some(peer);
-            ask_in_order(&mut peers, ask)
-        });
-        assert_eq!(suppliers, [1, 0, 1].map(|index| Some(NodeId(index))));
-        assert_eq!(ask_in_order(&mut peers, |_| None::<()>), None);
-    }
-}
+mod tests;

@@ -81,10 +81,14 @@ impl SnapshotFetcher {
     /// Returns true while blocks would only take the link from the snapshot.
     pub fn should_pause_catch_up(&self, now: Duration) -> bool {
         let is_progressing = now < self.progressed_at + STALL_TIMEOUT;
-        match self.phase {
+        let is_empty = self.reader.get_last_height() == 0;
+        let weak_quorum = self.reader.settings.cluster.committee().weak_quorum();
+        match &self.phase {
             Phase::Idle => self.trigger.is_undecided(now),
-            Phase::Ledger(_) => self.reader.get_last_height() == 0,
-            Phase::Pages(..) => is_progressing,
+            Phase::Ledger(_) => is_empty,
+            Phase::Pages(_, fetch) => {
+                is_progressing && (is_empty || !fetch.may_have_expired(weak_quorum))
+            }
             Phase::Complete => true,
         }
     }
@@ -170,7 +174,7 @@ impl SnapshotFetcher {
                 tracing::info!(height = checkpoint.height(), "the snapshot is complete");
                 self.phase = Phase::Complete;
             }
-            Phase::Pages(_, fetch) if fetch.has_expired_generation(weak_quorum, now) => {
+            Phase::Pages(_, fetch) if fetch.has_expired_generation(&peers, weak_quorum, now) => {
                 tracing::info!("the peers lack pages of the snapshot, so a later one replaces it");
                 if let Some(report) = self.trigger.get_report(now) {
                     self.expired_below_height = report.target_height;

@@ -61,6 +61,11 @@ impl PageDownload {
         self.stream.is_slow()
     }
 
+    /// Returns true if the download is slow, and no chunk has arrived.
+    pub fn is_silent(&self) -> bool {
+        self.is_slow() && self.stream.next_index() == 0
+    }
+
     /// Returns the ranges to request now.
     pub fn poll_ranges(&mut self, now: Duration) -> impl Iterator<Item = PageRange> {
         let indexes = self.stream.poll_indexes(now);

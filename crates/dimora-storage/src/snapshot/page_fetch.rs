@@ -22,7 +22,7 @@ const MIN_DOWNLOAD_COUNT: usize = 4;
 /// A peer that lacked a page is asked for that generation again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A generation counts as expired once f+1 peers have lacked it this long. The newest one needs their next checkpoint.
+/// A generation counts as expired once f+1 peers have lacked it this long, unless all lack it sooner. The newest one needs their next checkpoint.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The index that the next start builds takes up to this fraction of the pages' size.
@@ -30,8 +30,16 @@ const INDEX_SIZE_DIVISOR: u64 = 3;
 
 struct MissingGeneration {
     generation: (IdLogKind, Generation),
+    /// False for the newest generation of its log, which a peer may lack until its next checkpoint.
+    can_expire: bool,
     /// For each peer that lacks it, the times of the first and the last such response.
     lacking_peers: BTreeMap<NodeId, (Duration, Duration)>,
+}
+
+impl MissingGeneration {
+    fn may_have_expired(&self, weak_quorum: usize) -> bool {
+        self.can_expire && self.lacking_peers.len() >= weak_quorum
+    }
 }
 
 pub(super) struct PageFetch {
@@ -39,6 +47,8 @@ pub(super) struct PageFetch {
     directory: DataDirectory,
     /// The generations that a file on this disk may hold already.
     unchecked: Vec<(IdLogKind, Generation)>,
+    /// The last generation of each log.
+    newest_ids: Vec<PageFileId>,
     missing: BTreeMap<PageFileId, MissingGeneration>,
     index_bytes: u64,
     downloads: BTreeMap<NodeId, PageDownload>,
@@ -57,8 +67,10 @@ impl PageFetch {
         directory: &DataDirectory,
         ledger: &Ledger,
     ) -> Result<Self> {
-        let mut unchecked = Vec::new();
+        let (mut unchecked, mut newest_ids) = (Vec::new(), Vec::new());
         for log in IdLogKind::ALL {
+            let newest = get_id_log(ledger, log).list_generations().last();
+            newest_ids.extend(newest.map(|generation| PageFileId::new(log, generation)));
             let generations = get_id_log(ledger, log).list_generations();
             unchecked.extend(generations.map(|generation| (log, generation.clone())));
         }
@@ -75,6 +87,7 @@ impl PageFetch {
             own_directory: own_directory.clone(),
             directory: directory.clone(),
             unchecked,
+            newest_ids,
             missing: BTreeMap::new(),
             index_bytes: total_bytes / INDEX_SIZE_DIVISOR,
             downloads: BTreeMap::new(),
@@ -96,6 +109,7 @@ impl PageFetch {
             self.directory.remove_file(&id.format_name())?;
             if !has_intact_file(&self.own_directory)? {
                 let missing = MissingGeneration {
+                    can_expire: !self.newest_ids.contains(&id),
                     generation: (log, generation),
                     lacking_peers: BTreeMap::new(),
                 };
@@ -122,9 +136,22 @@ impl PageFetch {
         self.unchecked.is_empty() && self.missing.is_empty()
     }
 
+    /// Returns true if f+1 peers lack a generation that can expire.
+    pub fn may_have_expired(&self, weak_quorum: usize) -> bool {
+        (self.missing.values()).any(|missing| missing.may_have_expired(weak_quorum))
+    }
+
     /// Returns true if only a later snapshot can be completed.
-    pub fn has_expired_generation(&self, weak_quorum: usize, now: Duration) -> bool {
-        self.missing.values().any(|missing| {
+    pub fn has_expired_generation(&self, peers: &[NodeId], weak_quorum: usize, now: Duration) -> bool {
+        let is_lacked_by_all = |(id, missing): (&PageFileId, &MissingGeneration)| {
+            let is_silent = |peer| {
+                let download = self.downloads.get(peer);
+                download.is_some_and(|it| it.id() == *id && it.is_silent())
+            };
+            missing.may_have_expired(weak_quorum)
+                && (peers.iter()).all(|it| missing.lacking_peers.contains_key(it) || is_silent(it))
+        };
+        self.missing.iter().any(is_lacked_by_all) || self.missing.values().any(|missing| {
             let first_times = missing.lacking_peers.values().map(|times| times.0);
             let overdue = first_times.filter(|since| now >= *since + EXPIRY_TIMEOUT);
             overdue.count() >= weak_quorum

@@ -420,6 +420,23 @@ fn snapshot_whose_pages_have_expired_is_replaced_by_a_later_one() {
 }
 
 #[test]
+fn expired_snapshot_is_replaced_within_seconds_and_pauses_no_catch_up() {
+    let script = Script::generate_undated(90, 8);
+    for silent_peer in [None, Some(FIRST_PEER), Some(LAST_PEER)] {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        script.write_certified_blocks(&disk, 2);
+        let mut fetcher = SnapshotFetcher::new(script.open_store(&disk).unwrap().reader, NODE, 0);
+        let drop_pages = |_, it| (!matches!(it, StateResponse::Pages { .. })).then_some(it);
+        assert!(!peers.serve_fetcher(&mut fetcher, 1, &drop_pages).unwrap());
+        assert!(fetcher.should_pause_catch_up(peers.now));
+        peers.advance(80);
+        let filter = |peer, response| (Some(peer) != silent_peer).then_some(response);
+        let is_complete = peers.serve_fetcher(&mut fetcher, 12, &filter).unwrap();
+        assert!(is_complete, "beside {silent_peer:?}");
+    }
+}
+
+#[test]
 fn power_loss_at_any_step_of_the_fetch_or_the_installation_loses_nothing() {
     let script = create_script();
     let mut peers = Peers::start(&script, 40);
