@@ -1,4 +1,4 @@
-//! The messages by which a node fetches state from its peers: a snapshot, or pages for a repair.
+//! The messages by which a node fetches state from its peers: a snapshot, pages for a repair, or history.
 
 use std::sync::Arc;
 
@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::block::BlockCertificate;
 use crate::committee::Committee;
-use crate::ids::Height;
+use crate::currency::Currency;
+use crate::evidence::Evidence;
+use crate::ids::{BankId, Height, View};
 use crate::page_range::{PageList, PageRange};
 use crate::proposal::SignedProposal;
 
@@ -32,6 +34,9 @@ pub enum StateRequest {
         chunk_index: u64,
     },
     Pages(PageRange),
+    /// Asks for the last chunks of the range.
+    Chunks(ChunkRange),
+    Evidence(View),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -48,6 +53,30 @@ pub enum StateResponse {
         range: PageRange,
         pages: PageList,
     },
+    Chunks {
+        range: ChunkRange,
+        list: ChunkList,
+    },
+    Evidence {
+        view: View,
+        evidence: Option<Box<Evidence>>,
+    },
+}
+
+/// The first `entry_count` entries of an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkRange {
+    pub bank: BankId,
+    pub currency: Currency,
+    pub entry_count: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChunkList {
+    /// The last chunks of a [`ChunkRange`] as storage encodes them, newest first.
+    pub chunks: Vec<Vec<u8>>,
+    /// The sender claims that no entry before those chunks is in a later block.
+    pub max_omitted_height: Height,
 }
 
 /// What the two ways to catch up would fetch. It is the sender's claim.

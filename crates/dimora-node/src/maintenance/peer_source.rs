@@ -18,8 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::pacing::STOP_POLL_INTERVAL;
 use super::page_exchange::PageInbox;
-use super::state_inbox::StateInbox;
 use super::peer_speeds::PeerSpeeds;
+use super::state_inbox::StateInbox;
 use crate::peers::compute_silence_timeout;
 
 /// The largest block of 13 lanes fits. Later messages of the same request are dropped.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::{Envelope, Input, Recipient};
 use dimora_storage::{SnapshotFetcher, StateServer};
 use dimora_transport::Channel;
-use dimora_types::{PeerMessage, Role, encode};
+use dimora_types::{PeerMessage, Role, StateResponse, encode};
 use tokio_util::sync::CancellationToken;
 
 use super::pacing::{STOP_POLL_INTERVAL, sleep_until_stop};
@@ -17,6 +17,9 @@ use crate::peers::OutboundLinks;
 
 /// Added to the size of each response, so that the rate also bounds the number of disk reads.
 const RESPONSE_OVERHEAD_BYTES: usize = 64 << 10;
+
+/// A chunk of the history is small, but takes several reads.
+const CHUNK_COST_BYTES: usize = 32 << 10;
 
 /// How often a waiting request looks for space in its peer's send queue.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -51,6 +54,9 @@ pub(super) fn serve_state(
         match server.serve_request(peer, request, started_at.elapsed()) {
             Ok(response) => {
                 if let Some((response, queue)) = response.map(&**filter).zip(find_queue(peer)) {
+                    if let StateResponse::Chunks { list, .. } = &response {
+                        cost_bytes += list.chunks.len() * CHUNK_COST_BYTES;
+                    }
                     let frame = encode(&PeerMessage::StateResponse(Arc::new(response)));
                     cost_bytes = cost_bytes.max(frame.len());
                     queue.push(Arc::new(frame));

@@ -139,6 +139,11 @@ impl Behavior for Forge {
             StateResponse::Pages { pages, .. } => {
                 pages.0.iter_mut().take(1).for_each(|page| flip_bit(page));
             }
+            StateResponse::Chunks { list, .. } => {
+                (list.chunks.iter_mut().flatten()).for_each(|byte| *byte ^= 2);
+                list.max_omitted_height = 0;
+            }
+            StateResponse::Evidence { evidence, .. } => *evidence = None,
             StateResponse::Offer(_) | StateResponse::Ledger { .. } => {}
         }
     }

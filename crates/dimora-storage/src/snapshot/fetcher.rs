@@ -6,6 +6,7 @@ use std::time::Duration;
 use dimora_types::{Height, LagReport, NodeId, StateRequest, StateResponse};
 
 use super::Requests;
+use super::history::HistoryFetcher;
 use super::ledger_fetch::{ChunkResult, LedgerFetch, ProvedLedger};
 use super::page_download::PagesResult;
 use super::page_fetch::PageFetch;
@@ -36,6 +37,8 @@ pub struct SnapshotFetcher {
     reader: Reader,
     directory: DataDirectory,
     trigger: Trigger,
+    /// Runs while no snapshot is fetched.
+    history: HistoryFetcher,
     /// The other nodes, in the order of preference.
     peers: Vec<NodeId>,
     /// The peers that have supplied wrong data, and are asked for no more.
@@ -58,6 +61,7 @@ impl SnapshotFetcher {
         Self {
             directory: reader.log.directory.with_prefix(SNAPSHOT_PREFIX),
             trigger: Trigger::new(reader.clone(), threshold_bytes),
+            history: HistoryFetcher::new(reader.clone()),
             peers,
             refuted_peers: BTreeSet::new(),
             phase: Phase::Idle,
@@ -95,7 +99,11 @@ impl SnapshotFetcher {
 
     /// Returns true if the next [`Self::poll_requests`] has work that awaits no response.
     pub fn has_local_work(&self) -> bool {
-        matches!(&self.phase, Phase::Pages(_, fetch) if fetch.has_unchecked_generation())
+        match &self.phase {
+            Phase::Idle => self.history.has_local_work(),
+            Phase::Pages(_, fetch) => fetch.has_unchecked_generation(),
+            Phase::Ledger(_) | Phase::Complete => false,
+        }
     }
 
     /// Returns the size of the generations that are yet to be fetched.
@@ -144,6 +152,7 @@ impl SnapshotFetcher {
             Phase::Idle => {
                 self.trigger.request_estimates(&self.peers, now, requests);
                 self.remove_leftovers(now)?;
+                self.history.advance(&self.peers, now, requests)?;
             }
             Phase::Ledger(_) if now >= self.progressed_at + STALL_TIMEOUT => {
                 tracing::warn!("no peer has supplied a certified snapshot yet");
@@ -233,7 +242,7 @@ impl SnapshotFetcher {
                     PagesResult::Refuted => self.refute_peer(peer),
                 }
             }
-            _ => {}
+            _ => self.history.record_response(peer, response),
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! A snapshot is the encoded ledger after one block, and the pages of its id log and permanent log.
 //! Invariant (T1): f+1 replies under confirmed keys prove the ledger's state hash, and the ledger's digests
-//! prove the pages. Nothing else of a peer is kept.
+//! prove the pages. The account history and the evidence are no part of it, and follow later.
 //!
 //! [`SnapshotFetcher`] writes the files beside those of the running store, under [`SNAPSHOT_PREFIX`], and the
 //! checkpoint last. The next start installs them. Neither it nor [`StateServer`] has a clock or a socket.
@@ -11,6 +11,7 @@
 
 mod chunk_stream;
 mod fetcher;
+mod history;
 mod installation;
 mod ledger_fetch;
 mod page_download;

@@ -142,20 +142,27 @@ impl PageFetch {
     }
 
     /// Returns true if only a later snapshot can be completed.
-    pub fn has_expired_generation(&self, peers: &[NodeId], weak_quorum: usize, now: Duration) -> bool {
-        let is_lacked_by_all = |(id, missing): (&PageFileId, &MissingGeneration)| {
+    pub fn has_expired_generation(
+        &self,
+        peers: &[NodeId],
+        weak_quorum: usize,
+        now: Duration,
+    ) -> bool {
+        let is_lacked_by_all = |missing: &MissingGeneration| {
             let is_silent = |peer| {
-                let download = self.downloads.get(peer);
-                download.is_some_and(|it| it.id() == *id && it.is_silent())
+                self.downloads
+                    .get(peer)
+                    .is_some_and(PageDownload::is_silent)
             };
             missing.may_have_expired(weak_quorum)
                 && (peers.iter()).all(|it| missing.lacking_peers.contains_key(it) || is_silent(it))
         };
-        self.missing.iter().any(is_lacked_by_all) || self.missing.values().any(|missing| {
-            let first_times = missing.lacking_peers.values().map(|times| times.0);
-            let overdue = first_times.filter(|since| now >= *since + EXPIRY_TIMEOUT);
-            overdue.count() >= weak_quorum
-        })
+        self.missing.values().any(is_lacked_by_all)
+            || self.missing.values().any(|missing| {
+                let first_times = missing.lacking_peers.values().map(|times| times.0);
+                let overdue = first_times.filter(|since| now >= *since + EXPIRY_TIMEOUT);
+                overdue.count() >= weak_quorum
+            })
     }
 
     /// `peers` are in the order of preference.

@@ -89,6 +89,15 @@ impl StateServer {
                 range,
                 pages: self.read_pages(&range, now)?,
             }),
+            StateRequest::Chunks(range) => Some(StateResponse::Chunks {
+                range,
+                list: self.reader.state.history.export_chunks(&range)?,
+            }),
+            StateRequest::Evidence(view) => {
+                let evidence = self.reader.read_evidence(view, 1)?.pop();
+                let evidence = evidence.filter(|it| it.view == view).map(Box::new);
+                Some(StateResponse::Evidence { view, evidence })
+            }
         })
     }
 

@@ -70,7 +70,7 @@ impl EvidenceStore {
         }
     }
 
-    pub(super) fn insert(&self, view: View, evidence: Evidence) {
+    pub fn insert(&self, view: View, evidence: Evidence) {
         let mut views = self.views.lock();
         views.stored.insert(view, Some(Box::new(evidence)));
         views.missing.remove(&view);
@@ -110,6 +110,10 @@ impl EvidenceStore {
 
     pub fn is_incomplete(&self) -> bool {
         !self.views.lock().missing.is_empty()
+    }
+
+    pub fn list_missing_views(&self) -> Vec<View> {
+        self.views.lock().missing.iter().copied().collect()
     }
 
     /// Returns true unless `view` was known to be missing.

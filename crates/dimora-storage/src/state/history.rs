@@ -275,7 +275,7 @@ impl History {
         }
     }
 
-    /// Stores a chunk of an account. Its newest one must come first.
+    /// Stores a chunk of an account. It replaces a tail that has no more entries.
     pub(super) fn insert_chunk(&mut self, bank: BankId, mut chunk: AccountTail, height: Height) {
         if chunk.entry_count.is_multiple_of(CHUNK_ENTRY_COUNT) {
             let key = encode_key(
@@ -287,7 +287,7 @@ impl History {
             chunk.start_chunk();
         }
         let tail = ensure_tail(&mut self.tails, bank, chunk.currency);
-        if tail.entry_count < chunk.entry_count {
+        if tail.entry_count <= chunk.entry_count {
             *tail = chunk;
         }
     }

@@ -107,7 +107,7 @@ impl AccountTail {
         }
     }
 
-    /// Encodes `chunk`, which has no missing entry, as the chunk `number` of an account.
+    /// Encodes `chunk` as the chunk `number` of an account.
     pub(super) fn from_chunk(currency: Currency, number: u64, chunk: &Chunk) -> Self {
         let mut tail = Self::new(currency);
         chunk.start_hash.inspect(|it| tail.append_start_hash(it));

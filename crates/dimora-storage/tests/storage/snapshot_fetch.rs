@@ -10,9 +10,10 @@ use dimora_storage::*;
 use dimora_types::*;
 
 use crate::damage::prune_store;
+use crate::device_errors::count_lost_entries;
 use crate::faulty_disk::FaultyDisk;
 use crate::restore::restore_disk;
-use crate::script::{Script, create_options, flip_bit, list_files, read_file};
+use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
 
 const NODE: NodeId = NodeId(3);
 /// The first peer that the node asks for pages.
@@ -223,6 +224,122 @@ fn lost_segment_is_no_gap_from_a_snapshot() {
     script.repair_store(&script.open_store(&disk).unwrap().reader);
     disk.remove_file("segment-000000000013.log").unwrap();
     assert!(script.verify_disk(&disk).is_err());
+}
+
+/// Returns the store of a node that has joined by a snapshot at block 40, after all peers had pruned
+/// their first blocks, and has then executed up to `height` and fetched the older blocks.
+fn join_pruned_peers(peers: &mut Peers, disk: &SimulatedDisk, height: Height) -> Store {
+    prune_store(&peers.store.reader, 3);
+    assert!(peers.fetch_snapshot(disk, &pass_response).unwrap());
+    let (script, oldest_height) = (peers.script, peers.store.reader.get_first_height());
+    let mut store = open_store(script, disk).unwrap();
+    script.advance_store(&mut store, height);
+    peers.advance(height + 1);
+    store.reader.set_oldest_peer_height(Some(oldest_height));
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    while store.reader.get_first_height() > oldest_height + 1 {
+        if let ScrubStep::Damaged(heights) = maintenance.scrub_next_segment().unwrap() {
+            let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(script));
+            (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
+        }
+    }
+    assert!(store.reader.get_first_height() < 38 && store.reader.is_history_incomplete());
+    store
+}
+
+/// Counts the entries that a store at `height` lacks of its own blocks, and requires that it has no wrong one.
+fn count_absent_entries(script: &Script, reader: &Reader, height: Height) -> usize {
+    let accounts = script.model.entries.iter();
+    let entries = accounts.flat_map(|((bank, _), it)| it.iter().map(move |entry| (*bank, entry)));
+    let is_absent = |(bank, entry): &(BankId, &AccountEntry)| {
+        let range = HistoryRange {
+            bank: *bank,
+            currency: entry.currency,
+            first_sequence: entry.sequence,
+            entry_count: 1,
+        };
+        let HistoryPage::Entries(entries) = reader.read_history(&range).unwrap() else {
+            return (reader.get_first_height()..=height).contains(&entry.height);
+        };
+        assert_eq!(entries, [(*entry).clone()]);
+        false
+    };
+    entries.filter(is_absent).count()
+}
+
+fn forge_history(mut response: StateResponse) -> Option<StateResponse> {
+    match &mut response {
+        StateResponse::Chunks { list, .. } => {
+            (list.chunks.iter_mut()).for_each(|chunk| *chunk.last_mut().unwrap() ^= 1);
+            list.max_omitted_height = 0;
+        }
+        StateResponse::Evidence {
+            evidence: Some(evidence),
+            ..
+        } => evidence.view = View(9),
+        _ => {}
+    }
+    Some(response)
+}
+
+fn deny_history(mut response: StateResponse) -> Option<StateResponse> {
+    if let StateResponse::Chunks { list, .. } = &mut response {
+        list.chunks.clear();
+        list.max_omitted_height = 0;
+    }
+    Some(response)
+}
+
+#[test]
+fn node_regains_entries_and_evidence_after_all_peers_have_pruned_block_1() {
+    let script = Script::generate_undated(60, 24);
+    let alterations: [fn(StateResponse) -> Option<StateResponse>; 4] =
+        [Some, |_| None, forge_history, deny_history];
+    // At the first height the holes are in the accounts' last chunks, and at the second in complete ones.
+    for (alter, height) in alterations.into_iter().flat_map(|it| [(it, 40), (it, 55)]) {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let store = join_pruned_peers(&mut peers, &disk, height);
+        assert!(count_absent_entries(&script, &store.reader, height) > 0);
+        let mut fetcher = SnapshotFetcher::new(store.reader.clone(), NODE, u64::MAX);
+        let filter = |peer, response| match peer {
+            FIRST_PEER => alter(response),
+            _ => Some(response),
+        };
+        peers.serve_fetcher(&mut fetcher, 30, &filter).unwrap();
+        assert_eq!(count_absent_entries(&script, &store.reader, height), 0);
+        assert!(!store.reader.is_history_incomplete());
+        let expected = peers.store.reader.read_evidence(View(0), 4).unwrap();
+        assert_eq!(expected.len(), 1);
+        assert_eq!(store.reader.read_evidence(View(0), 4).unwrap(), expected);
+
+        drop((fetcher, store));
+        disk.lose_power(&mut Random::new(height));
+        let mut store = open_store(&script, &disk).unwrap();
+        script.advance_store(&mut store, 60);
+        assert_eq!(count_lost_entries(&script, &store.reader), 0);
+        store.executor.write_checkpoint().unwrap();
+        script.verify_disk(&disk).unwrap();
+    }
+}
+
+/// T1
+#[test]
+fn history_that_only_one_peer_sends_is_neither_stored_nor_taken_for_pruned() {
+    let script = Script::generate_undated(60, 24);
+    for alter in [forge_history, deny_history] {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+        let absent_count = count_absent_entries(&script, &reader, 45);
+        let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, u64::MAX);
+        let filter = |peer, response| match peer {
+            FIRST_PEER => alter(response),
+            LAST_PEER => Some(response),
+            _ => None,
+        };
+        peers.serve_fetcher(&mut fetcher, 120, &filter).unwrap();
+        assert_eq!(count_absent_entries(&script, &reader, 45), absent_count);
+        assert!(reader.is_history_incomplete());
+    }
 }
 
 #[test]

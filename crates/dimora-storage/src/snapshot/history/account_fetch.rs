@@ -1,0 +1,130 @@
+//! Visits the chunks of one account from the newest to the oldest, and fetches those with a missing entry.
+
+use std::time::Duration;
+
+use dimora_types::{ChunkList, ChunkRange, Height, NodeId};
+
+use super::responses::Responses;
+use crate::error::Result;
+use crate::reader::Reader;
+use crate::state::{CHUNK_ENTRY_COUNT, Chunk, ChunkEntry, decode_chunk, get_last_chunk_number};
+
+/// The own chunks that one step reads.
+const STEP_CHUNK_COUNT: usize = 256;
+
+pub(super) struct AccountFetch {
+    /// The entries that have not been visited.
+    range: ChunkRange,
+    /// The entries of earlier blocks are not needed.
+    first_height: Height,
+    /// Set while `range` is requested.
+    responses: Option<Responses<ChunkList>>,
+}
+
+pub(super) enum AccountStep {
+    Continuing,
+    Request(ChunkRange),
+    Imported {
+        chunk_count: usize,
+    },
+    /// No entry that the account still lacks is in a block after both this one and the first needed one.
+    Ended {
+        max_absent_height: Height,
+    },
+}
+
+impl AccountFetch {
+    pub fn new(range: ChunkRange, first_height: Height) -> Self {
+        Self {
+            range,
+            first_height,
+            responses: None,
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.responses.is_some()
+    }
+
+    pub fn record_chunks(&mut self, peer: NodeId, range: &ChunkRange, list: &ChunkList) {
+        if let Some(responses) = self.responses.as_mut().filter(|_| *range == self.range) {
+            responses.insert(peer, list.clone());
+        }
+    }
+
+    pub fn advance(&mut self, reader: &Reader, now: Duration) -> Result<AccountStep> {
+        let Some(responses) = self.responses.take() else {
+            return self.find_missing_entry(reader, now);
+        };
+        let chunk_count = self.import_chunks(reader, &responses)?;
+        if chunk_count > 0 {
+            return Ok(AccountStep::Imported { chunk_count });
+        }
+        let bound = responses
+            .find_upper_bound(|list| list.chunks.is_empty().then_some(list.max_omitted_height));
+        let max_absent_height = bound.unwrap_or(Height::MAX);
+        // A hostile peer that answers first must not end the visit while needed entries may follow.
+        if max_absent_height < self.first_height || responses.is_over(now) {
+            return Ok(AccountStep::Ended { max_absent_height });
+        }
+        self.responses = Some(responses);
+        Ok(AccountStep::Continuing)
+    }
+
+    fn find_missing_entry(&mut self, reader: &Reader, now: Duration) -> Result<AccountStep> {
+        let ChunkRange { bank, currency, .. } = self.range;
+        for _ in 0..STEP_CHUNK_COUNT {
+            if self.range.entry_count == 0 {
+                let max_absent_height = 0;
+                return Ok(AccountStep::Ended { max_absent_height });
+            }
+            let number = get_last_chunk_number(self.range.entry_count);
+            let chunk = reader.state.history.read_chunk(bank, currency, number)?;
+            let chunk = chunk.unwrap_or_default();
+            let earlier_count = number * CHUNK_ENTRY_COUNT;
+            let is_missing = |index: &u64| {
+                let entry = chunk.entries.get(*index as usize);
+                entry.is_none_or(|entry| *entry == ChunkEntry::Missing)
+            };
+            if let Some(index) = (0..self.range.entry_count - earlier_count).rfind(is_missing) {
+                self.range.entry_count = earlier_count + index + 1;
+                self.responses = Some(Responses::new(reader.settings.cluster.committee(), now));
+                return Ok(AccountStep::Request(self.range));
+            }
+            self.range.entry_count = self.count_needed_entries(&chunk);
+        }
+        Ok(AccountStep::Continuing)
+    }
+
+    /// Stores the first chunks of the responses that f+1 peers have sent, and returns their number.
+    fn import_chunks(
+        &mut self,
+        reader: &Reader,
+        responses: &Responses<ChunkList>,
+    ) -> Result<usize> {
+        let mut chunk_count = 0;
+        while self.range.entry_count > 0
+            && let Some(bytes) = responses.find_matching(|list| list.chunks.get(chunk_count))
+            && let Ok(chunk) = decode_chunk(bytes)
+        {
+            let remaining_count = self.count_needed_entries(&chunk);
+            let number = get_last_chunk_number(self.range.entry_count);
+            let key = (self.range.bank, self.range.currency, number);
+            if !(reader.state.history).import_chunk(key, chunk, reader.get_last_height())? {
+                break;
+            }
+            self.range.entry_count = remaining_count;
+            chunk_count += 1;
+        }
+        Ok(chunk_count)
+    }
+
+    /// Counts the entries before the range's last `chunk`, or none if that starts before the needed blocks.
+    fn count_needed_entries(&self, chunk: &Chunk) -> u64 {
+        let first_entry_height = chunk.entries.first().and_then(ChunkEntry::get_height);
+        match first_entry_height.is_some_and(|it| it < self.first_height) {
+            true => 0,
+            false => get_last_chunk_number(self.range.entry_count) * CHUNK_ENTRY_COUNT,
+        }
+    }
+}
