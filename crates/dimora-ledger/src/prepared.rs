@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 
 use dimora_types::{
-    BankId, Block, Fingerprint, ItemTag, Operation, RuleVersion, SignedRequest, Transfer,
-    TransferKey,
+    BankId, Block, Fingerprint, ItemTag, Operation, RequestKeys, RuleVersion, SignedRequest,
+    Transfer, TransferKey,
 };
 
 use crate::store::derive_guard_key;
@@ -30,6 +30,19 @@ pub struct PreparedBlock {
     pub keys: Vec<TransferKey>,
     /// The same for the permanent log.
     pub permanent_keys: Vec<TransferKey>,
+}
+
+/// Returns the keys that the execution of `request` will look up.
+pub fn list_request_keys(request: &SignedRequest) -> RequestKeys {
+    let mut prepared = PreparedBlock::create_empty();
+    if let Some(bank) = request.submitter().as_bank() {
+        prepared.add_request(bank, request);
+    }
+    RequestKeys {
+        request_digest: request.digest(),
+        window_keys: prepared.keys,
+        permanent_keys: prepared.permanent_keys,
+    }
 }
 
 impl PreparedBlock {

@@ -23,7 +23,9 @@ use crate::hooks::Hooks;
 use crate::ledger_marker::LedgerMarker;
 use crate::lifecycle::Threads;
 use crate::listener::{BoundSocket, Listener};
-use crate::maintenance::{spawn_maintenance, spawn_snapshot_fetcher, spawn_state_server};
+use crate::maintenance::{
+    spawn_id_prefetcher, spawn_maintenance, spawn_snapshot_fetcher, spawn_state_server,
+};
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, LinkThreads, OutboundLinks};
 use crate::pipeline::{
@@ -215,6 +217,13 @@ impl Node {
             &config,
             store.reader.clone(),
             outbound.clone(),
+        )?;
+        let release_request = move |submission| shards.queue_submission(submission);
+        spawn_id_prefetcher(
+            &mut threads,
+            context.clone(),
+            outbound.clone(),
+            release_request,
         )?;
         spawn_state_server(
             &mut threads,

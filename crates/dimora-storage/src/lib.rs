@@ -46,8 +46,8 @@ pub use backup::{
     RestoreReport, create_backup, record_backup_time, restore_backup,
 };
 pub use copy::{CopyScope, LedgerCopy};
-pub use dimora_ledger::Deferred;
 pub use dimora_ledger::ID_PAGE_BYTES;
+pub use dimora_ledger::{Deferred, list_request_keys};
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
 pub use era::InstalledEra;
 pub use error::StorageError;

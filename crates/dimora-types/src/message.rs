@@ -21,7 +21,7 @@ use crate::node_table::KeyChanges;
 use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
-use crate::state_transfer::{StateRequest, StateResponse};
+use crate::state_transfer::{RequestKeys, StateRequest, StateResponse};
 use crate::statement::SignedStatement;
 use crate::view_change::{NewView, ViewChange};
 
@@ -72,6 +72,9 @@ pub enum PeerMessage {
     /// For a snapshot or a repair of pages. The core neither sends nor reads these two.
     StateRequest(StateRequest),
     StateResponse(Arc<StateResponse>),
+    /// Asks the receiver to read the old ids of a request before it is ordered. The core ignores it and its answer.
+    Prefetch(Arc<RequestKeys>),
+    Prefetched(Digest),
 }
 
 impl PeerMessage {
@@ -79,7 +82,11 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Batch(_) | Self::Block { .. } | Self::EndOfAnswer(_) | Self::StateResponse(_)
+            Self::Batch(_)
+                | Self::Block { .. }
+                | Self::EndOfAnswer(_)
+                | Self::StateResponse(_)
+                | Self::Prefetch(_)
         )
     }
 }

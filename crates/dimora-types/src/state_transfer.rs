@@ -7,16 +7,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::block::BlockCertificate;
 use crate::committee::Committee;
 use crate::currency::Currency;
+use crate::encoding::decode_list;
 use crate::evidence::Evidence;
+use crate::hash::Digest;
 use crate::ids::{BankId, Height, View};
+use crate::operation::MAX_REQUEST_TRANSFER_COUNT;
 use crate::page_range::{PageList, PageRange};
 use crate::proposal::SignedProposal;
+use crate::transfer::TransferKey;
 
 /// The size of each part of an encoded ledger but the last.
 pub const LEDGER_CHUNK_BYTES: u64 = 1 << 20;
 
 /// The requests that a node queues for one peer, and the responses. It drops further ones.
 pub const MAX_QUEUED_STATE_MESSAGE_COUNT: usize = 32;
+
+/// A transfer has an id and two guards, and may return another.
+const MAX_REQUEST_KEY_COUNT: usize = 4 * MAX_REQUEST_TRANSFER_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum StateRequest {
@@ -77,6 +84,16 @@ pub struct ChunkList {
     pub chunks: Vec<Vec<u8>>,
     /// The sender claims that no entry before those chunks is in a later block.
     pub max_omitted_height: Height,
+}
+
+/// The keys that the execution of one request looks up. No outcome depends on them, so they need no proof.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RequestKeys {
+    pub request_digest: Digest,
+    #[borsh(deserialize_with = "decode_list::<MAX_REQUEST_KEY_COUNT, _>")]
+    pub window_keys: Vec<TransferKey>,
+    #[borsh(deserialize_with = "decode_list::<MAX_REQUEST_KEY_COUNT, _>")]
+    pub permanent_keys: Vec<TransferKey>,
 }
 
 /// What the two ways to catch up would fetch. It is the sender's claim.

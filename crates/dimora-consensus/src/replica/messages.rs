@@ -75,7 +75,9 @@ impl Replica {
             // The node's other services handle these.
             PeerMessage::Service(_)
             | PeerMessage::StateRequest(_)
-            | PeerMessage::StateResponse(_) => {}
+            | PeerMessage::StateResponse(_)
+            | PeerMessage::Prefetch(_)
+            | PeerMessage::Prefetched(_) => {}
         }
         Ok(Notices::none())
     }

@@ -201,7 +201,18 @@ impl Shards {
         }
     }
 
-    fn queue_submission(&self, submission: Submission) {
+    /// Holds a request whose old ids would delay its block, until a quorum of nodes has read them.
+    fn route_submission(&self, submission: Submission) {
+        if !self.context.preparer.needs_prefetch(&submission.request) {
+            return self.queue_submission(submission);
+        }
+        let request = submission.request.clone();
+        if !(self.context.repair_inbox.prefetch).hold_request(submission) {
+            self.refuse_request(&request, &Refusal::Overloaded);
+        }
+    }
+
+    pub fn queue_submission(&self, submission: Submission) {
         let released = self.admission_queue.lock().handle_submission(submission);
         if let Some(submission) = released {
             self.verification_queue.push_submission(submission);
@@ -247,7 +258,7 @@ impl Shards {
     fn apply_effect(&self, effect: Effect) {
         let metrics = &self.context.metrics;
         match effect {
-            Effect::Admit(submission) => self.queue_submission(submission),
+            Effect::Admit(submission) => self.route_submission(submission),
             Effect::SendReceipts(connection, receipts) => {
                 self.use_outbox(connection, |outbox| outbox.push_receipts(&receipts));
             }

@@ -6,12 +6,14 @@
 
 mod archiving;
 mod file_checks;
+mod id_prefetch;
 mod pacing;
 mod page_exchange;
 mod peer_queues;
 mod peer_repairs;
 mod peer_source;
 mod peer_speeds;
+mod prefetch_inbox;
 mod rebuild_backoff;
 mod state_exchange;
 mod state_inbox;
@@ -22,9 +24,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dimora_consensus::Input;
+use dimora_service::Submission;
 use dimora_storage::{
     FileMonitor, Maintenance, Reader, SnapshotFetcher, StateServer, StorageError,
 };
+use id_prefetch::IdPrefetcher;
 use pacing::STOP_POLL_INTERVAL;
 use peer_repairs::PeerRepairs;
 pub use peer_source::RepairInbox;
@@ -97,6 +101,22 @@ pub fn spawn_snapshot_fetcher(
     spawn_thread(threads, "fetch-snapshot", move |stop_signal| {
         state_exchange::fetch_snapshot(&context, &mut fetcher, &outbound, is_paused, stop_signal);
         (context.needs_restart).store(fetcher.is_complete(), Ordering::Relaxed);
+    })
+}
+
+pub fn spawn_id_prefetcher(
+    threads: &mut Threads,
+    context: Arc<Context>,
+    outbound: Arc<OutboundLinks>,
+    release_request: impl Fn(Submission) + Send + 'static,
+) -> Result<(), NodeError> {
+    spawn_thread(threads, "prefetch-ids", move |stop_signal| {
+        let prefetcher = IdPrefetcher {
+            context: &context,
+            outbound: &outbound,
+            release_request: &release_request,
+        };
+        prefetcher.run(stop_signal);
     })
 }
 

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::pacing::STOP_POLL_INTERVAL;
 use super::page_exchange::PageInbox;
 use super::peer_speeds::PeerSpeeds;
+use super::prefetch_inbox::PrefetchInbox;
 use super::state_inbox::StateInbox;
 use crate::peers::compute_silence_timeout;
 
@@ -81,6 +82,7 @@ pub struct RepairInbox {
     has_changed: Condvar,
     pub(super) pages: PageInbox,
     pub state: StateInbox,
+    pub prefetch: PrefetchInbox,
     /// From each peer's last handshake. A response has at least two of them.
     round_trips: Mutex<HashMap<NodeId, Duration>>,
 }
@@ -108,7 +110,8 @@ impl RepairInbox {
     pub fn offer_message(&self, peer: NodeId, message: &PeerMessage, size_bytes: usize) {
         self.pages.offer_message(peer, message);
         self.state.offer_message(peer, message);
-        if !message.is_bulk() || matches!(message, PeerMessage::StateResponse(_)) {
+        self.prefetch.offer_message(peer, message);
+        if !matches!(message, PeerMessage::Batch(_) | PeerMessage::Block { .. }) {
             return;
         }
         let mut response = self.response.lock();

@@ -32,6 +32,7 @@ pub struct Metrics {
     pub peer_received_bytes: Counter,
     pub client_sent_bytes: Counter,
     pub served_block_bytes: Counter,
+    pub prefetched_requests: Counter,
     pub repaired_segments: Counter,
     pub damaged_segments: Gauge,
     pub snapshot_missing_bytes: Gauge,
@@ -87,6 +88,10 @@ impl Metrics {
             served_block_bytes: builder.create(
                 "served_block_bytes",
                 "Bytes of blocks sent to lagging nodes",
+            ),
+            prefetched_requests: builder.create(
+                "prefetched_requests",
+                "Requests held until a quorum had read their old ids",
             ),
             repaired_segments: builder
                 .create("repaired_segments", "Log segments rewritten or fetched"),

@@ -21,6 +21,7 @@ mod merge;
 mod open;
 mod page_file;
 mod page_store;
+mod prefetched;
 mod prepared;
 mod read_cost;
 mod rebuild;
@@ -43,8 +44,7 @@ pub(crate) use open::get_id_log;
 pub(crate) use page_file::{PageFile, PageFileId};
 use page_store::PageStore;
 pub(crate) use prepared::{IdProber, ProbedKeys};
-use prepared::{Probe, ProbeResult};
-use read_cost::ReadCost;
+use prepared::{Probe, ProbeResult, ProberState};
 use trees::{TreeMerger, plan_tree_merge};
 use view::IdView;
 
@@ -77,8 +77,7 @@ pub(crate) struct IdIndex {
     greatest_ids: GreatestIds,
     /// Those of the current block.
     probed: ProbedKeys,
-    /// See [`IdProber`].
-    read_cost: Arc<ReadCost>,
+    prober_state: Arc<ProberState>,
     /// The key of the last lookup, which is usually the next to be written.
     last_lookup: Option<(TransferKey, IndexKey)>,
 }
@@ -130,7 +129,7 @@ impl IdIndex {
     pub fn get_prober(&self) -> IdProber {
         IdProber {
             view: self.view.clone(),
-            read_cost: self.read_cost.clone(),
+            state: self.prober_state.clone(),
         }
     }
 

@@ -70,7 +70,7 @@ impl IdIndex {
             is_rebuilt: !built_runs.is_empty(),
             greatest_ids: checkpoint.greatest_ids,
             probed: ProbedKeys::default(),
-            read_cost: Arc::default(),
+            prober_state: Arc::default(),
             last_lookup: None,
         };
         built_runs.into_iter().for_each(|run| index.add_run(run));

@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use dimora_types::{TransferKey, TransferRecord};
+use parking_lot::RwLock;
 
 use super::key::IndexKey;
 use super::memtable::Memtable;
 use super::page_file::PageFile;
+use super::prefetched::{PrefetchedKeys, PrefetchedResult};
 use super::read_cost::ReadCost;
 use super::view::{Candidate, IdView};
 use crate::error::Result;
@@ -24,7 +26,13 @@ const PREFETCH_COUNT: usize = 64;
 pub(crate) struct IdProber {
     pub(super) view: Arc<IdView>,
     /// All probers of an index share it, so its address identifies the index.
-    pub(super) read_cost: Arc<ReadCost>,
+    pub(super) state: Arc<ProberState>,
+}
+
+#[derive(Default)]
+pub(super) struct ProberState {
+    pub read_cost: ReadCost,
+    prefetched: RwLock<PrefetchedKeys>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +61,7 @@ pub(crate) struct ProbedKeys {
     /// The greatest among the views that `probes` were matched with.
     cover: Option<u64>,
     /// That of the prober.
-    origin: Arc<ReadCost>,
+    origin: Arc<ProberState>,
 }
 
 impl IdProber {
@@ -62,12 +70,38 @@ impl IdProber {
             key: IndexKey::compute(&self.view.hasher, key),
             result: ProbeResult::Absent,
         });
-        let probed = ProbedKeys {
+        let mut probed = ProbedKeys {
             probes: probes.collect(),
-            origin: self.read_cost.clone(),
+            cover: self.view.cover,
+            origin: self.state.clone(),
             ..ProbedKeys::default()
         };
-        self.update_probes(keys, Some(probed))
+        let (indexes, cover) = probed.copy_prefetched_results(keys, &self.state.prefetched.read());
+        let other_indexes = (0..keys.len()).filter(|index| indexes.binary_search(index).is_err());
+        self.search_runs(keys, other_indexes, None, &mut probed)?;
+        self.search_runs(keys, indexes.into_iter(), cover, &mut probed)?;
+        Ok(probed)
+    }
+
+    /// Does the reads for `keys` now, so that a later [`Self::probe_keys`] searches only newer runs for them.
+    pub fn prefetch_keys(&self, keys: &[TransferKey]) -> Result<()> {
+        let probed = self.probe_keys(keys)?;
+        let mut prefetched = self.state.prefetched.write();
+        for (key, probe) in keys.iter().zip(&probed.probes) {
+            let record = match probe.result {
+                ProbeResult::Absent => None,
+                ProbeResult::Found(index) => Some(probed.records[index as usize]),
+                ProbeResult::Unknown => continue,
+            };
+            let cover = probed.cover;
+            prefetched.insert(*key, PrefetchedResult { cover, record });
+        }
+        Ok(())
+    }
+
+    /// Drops the results of [`Self::prefetch_keys`] from before the previous call.
+    pub fn expire_prefetched_keys(&self) {
+        self.state.prefetched.write().rotate();
     }
 
     /// Returns results for `keys` that are valid for this view. `probed` are earlier ones for them.
@@ -76,27 +110,68 @@ impl IdProber {
         keys: &[TransferKey],
         probed: Option<ProbedKeys>,
     ) -> Result<ProbedKeys> {
-        let Some(mut probed) = probed.filter(|it| Arc::ptr_eq(&it.origin, &self.read_cost)) else {
+        let Some(mut probed) = probed.filter(|it| Arc::ptr_eq(&it.origin, &self.state)) else {
             return self.probe_keys(keys);
         };
-        if probed.cover >= self.view.cover {
-            return Ok(probed);
+        self.search_runs(keys, 0..keys.len(), probed.cover, &mut probed)?;
+        probed.cover = probed.cover.max(self.view.cover);
+        Ok(probed)
+    }
+
+    /// Searches the runs beyond `cover` for the keys at `indexes`.
+    fn search_runs(
+        &self,
+        keys: &[TransferKey],
+        indexes: impl Iterator<Item = usize>,
+        cover: Option<u64>,
+        probed: &mut ProbedKeys,
+    ) -> Result<()> {
+        if cover >= self.view.cover {
+            return Ok(());
         }
-        let open_keys = (probed.probes.iter().zip(keys).enumerate())
-            .filter(|(_, (probe, key))| {
-                probe.result != ProbeResult::Unknown && self.view.may_have_key(key)
+        let open_keys = indexes
+            .map(|index| (index, probed.probes[index]))
+            .filter(|(index, probe)| {
+                probe.result != ProbeResult::Unknown && self.view.may_have_key(&keys[*index])
             })
-            .map(|(key_index, (probe, _))| (key_index, probe.key));
-        let search = self.view.plan_search(open_keys, probed.cover);
+            .map(|(index, probe)| (index, probe.key));
+        let search = self.view.plan_search(open_keys, cover);
         let started_at = Instant::now();
         probed.read_records(keys, search.read_candidates()?, &self.view.page_files)?;
-        (self.read_cost).record_reads(search.count_old_keys(keys), started_at.elapsed());
-        probed.cover = self.view.cover;
-        Ok(probed)
+        // A search of the newest runs alone would understate the time per old id.
+        if cover.is_none() {
+            (self.state.read_cost).record_reads(search.count_old_keys(keys), started_at.elapsed());
+        }
+        Ok(())
     }
 }
 
 impl ProbedKeys {
+    /// Takes the results that `prefetched` has of `keys`. Returns the ascending indexes of those keys, and
+    /// the least of their covers.
+    fn copy_prefetched_results(
+        &mut self,
+        keys: &[TransferKey],
+        prefetched: &PrefetchedKeys,
+    ) -> (Vec<usize>, Option<u64>) {
+        let (mut indexes, mut cover) = (Vec::new(), self.cover);
+        if prefetched.is_empty() {
+            return (indexes, cover);
+        }
+        for (index, key) in keys.iter().enumerate() {
+            let Some(result) = prefetched.get(key) else {
+                continue;
+            };
+            indexes.push(index);
+            cover = cover.min(result.cover);
+            if let Some(record) = result.record {
+                self.probes[index].result = ProbeResult::Found(self.records.len() as u32);
+                self.records.push(record);
+            }
+        }
+        (indexes, cover)
+    }
+
     /// Reads the newest page among the `candidates` of each key, and each page only once.
     fn read_records(
         &mut self,

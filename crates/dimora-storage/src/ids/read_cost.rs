@@ -73,7 +73,7 @@ impl IdProber {
         let charged_count = old_count as f64 - random_count as f64 / FALSE_MATCH_DIVISOR;
         // An undated id has a marker to read too, and a text id has guards.
         let lookups_per_sample = request.operation_count() as f64 / keys.len() as f64;
-        let key_time_us = f64::from(self.read_cost.0.load(Ordering::Relaxed)) / 1000.0;
+        let key_time_us = f64::from(self.state.read_cost.0.load(Ordering::Relaxed)) / 1000.0;
         charged_count * lookups_per_sample * key_time_us
     }
 }

@@ -3,11 +3,17 @@
 use std::sync::Arc;
 
 use dimora_ledger::PreparedBlock;
-use dimora_types::{Block, SignedRequest};
+use dimora_types::{Block, IdLogKind, SignedRequest, TransferKey};
 use parking_lot::Mutex;
 
 use super::id_logs::PerLog;
 use crate::ids::{IdProber, ProbedKeys};
+
+/// A request is prefetched if its reads exceed what its bank may cause in a second.
+const MAX_BLOCK_READ_TIME_US: f64 = 40_000.0;
+
+/// Smaller requests take at most 64 ms, and so are spared the estimate.
+const MIN_PREFETCHED_OPERATION_COUNT: usize = 128;
 
 /// Its results stay valid however far the executor has moved since.
 #[derive(Clone)]
@@ -58,6 +64,24 @@ impl BlockPreparer {
     pub fn estimate_read_time_us(&self, request: &SignedRequest) -> f64 {
         let prober = self.0.lock().window.clone();
         prober.estimate_read_time_us(request)
+    }
+
+    /// Returns true if the old ids of `request` would delay its block too long without [`Self::prefetch_keys`].
+    pub fn needs_prefetch(&self, request: &SignedRequest) -> bool {
+        request.operation_count() >= MIN_PREFETCHED_OPERATION_COUNT
+            && self.estimate_read_time_us(request) > MAX_BLOCK_READ_TIME_US
+    }
+
+    /// Reads the records of `keys` now, and keeps them for [`Self::prepare_block`], which meets any error again.
+    pub fn prefetch_keys(&self, log: IdLogKind, keys: &[TransferKey]) {
+        let prober = self.0.lock().get(log).clone();
+        drop(prober.prefetch_keys(keys));
+    }
+
+    /// Drops the records that were prefetched before the previous call.
+    pub fn expire_prefetched_keys(&self) {
+        let probers = self.0.lock().clone();
+        (IdLogKind::ALL.iter()).for_each(|log| probers.get(*log).expire_prefetched_keys());
     }
 
     pub fn prepare_block(&self, block: &Block) -> Preparation {

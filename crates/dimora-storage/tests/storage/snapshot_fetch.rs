@@ -1,6 +1,6 @@
 //! A node fetches a snapshot from three peers, of which one may be hostile, and a start installs it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -292,31 +292,36 @@ fn deny_history(mut response: StateResponse) -> Option<StateResponse> {
 
 #[test]
 fn node_regains_entries_and_evidence_after_all_peers_have_pruned_block_1() {
-    let script = Script::generate_undated(60, 24);
+    check_history_fetch(&Script::generate_undated(60, 24), 0);
+    // An upgrade drops the script's evidence from the ledger, since its view has not ended.
+    check_history_fetch(&Script::generate_with_upgrade(60, 24, 3600, 61), 1);
+}
+
+fn check_history_fetch(script: &Script, evidence_count: usize) {
     let alterations: [fn(StateResponse) -> Option<StateResponse>; 4] =
         [Some, |_| None, forge_history, deny_history];
     // At the first height the holes are in the accounts' last chunks, and at the second in complete ones.
     for (alter, height) in alterations.into_iter().flat_map(|it| [(it, 40), (it, 55)]) {
-        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let (mut peers, disk) = (Peers::start(script, 40), SimulatedDisk::default());
         let store = join_pruned_peers(&mut peers, &disk, height);
-        assert!(count_absent_entries(&script, &store.reader, height) > 0);
+        assert!(count_absent_entries(script, &store.reader, height) > 0);
         let mut fetcher = SnapshotFetcher::new(store.reader.clone(), NODE, u64::MAX);
         let filter = |peer, response| match peer {
             FIRST_PEER => alter(response),
             _ => Some(response),
         };
         peers.serve_fetcher(&mut fetcher, 30, &filter).unwrap();
-        assert_eq!(count_absent_entries(&script, &store.reader, height), 0);
+        assert_eq!(count_absent_entries(script, &store.reader, height), 0);
         assert!(!store.reader.is_history_incomplete());
-        let expected = peers.store.reader.read_evidence(View(0), 4).unwrap();
-        assert_eq!(expected.len(), 1);
+        let expected = (peers.store.reader.read_evidence(View(0), evidence_count)).unwrap();
+        assert_eq!(expected.len(), evidence_count);
         assert_eq!(store.reader.read_evidence(View(0), 4).unwrap(), expected);
 
         drop((fetcher, store));
         disk.lose_power(&mut Random::new(height));
-        let mut store = open_store(&script, &disk).unwrap();
+        let mut store = open_store(script, &disk).unwrap();
         script.advance_store(&mut store, 60);
-        assert_eq!(count_lost_entries(&script, &store.reader), 0);
+        assert_eq!(count_lost_entries(script, &store.reader), 0);
         store.executor.write_checkpoint().unwrap();
         script.verify_disk(&disk).unwrap();
     }
@@ -537,7 +542,7 @@ fn snapshot_whose_pages_have_expired_is_replaced_by_a_later_one() {
 }
 
 #[test]
-fn expired_snapshot_is_replaced_within_seconds_and_pauses_no_catch_up() {
+fn expired_snapshot_is_replaced_once_every_peer_lacks_a_page_or_is_silent() {
     let script = Script::generate_undated(90, 8);
     for silent_peer in [None, Some(FIRST_PEER), Some(LAST_PEER)] {
         let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
@@ -547,9 +552,15 @@ fn expired_snapshot_is_replaced_within_seconds_and_pauses_no_catch_up() {
         assert!(!peers.serve_fetcher(&mut fetcher, 1, &drop_pages).unwrap());
         assert!(fetcher.should_pause_catch_up(peers.now));
         peers.advance(80);
-        let filter = |peer, response| (Some(peer) != silent_peer).then_some(response);
-        let is_complete = peers.serve_fetcher(&mut fetcher, 12, &filter).unwrap();
-        assert!(is_complete, "beside {silent_peer:?}");
+        let has_new_offer = Cell::new(false);
+        let filter = |peer, response| {
+            has_new_offer.set(has_new_offer.get() || matches!(response, StateResponse::Offer(_)));
+            (Some(peer) != silent_peer).then_some(response)
+        };
+        // Each generation takes this test one step, and the timeout for an expiry is 20 s.
+        peers.serve_fetcher(&mut fetcher, 8, &filter).unwrap();
+        assert!(has_new_offer.get(), "beside {silent_peer:?}");
+        assert!(peers.serve_fetcher(&mut fetcher, 30, &filter).unwrap());
     }
 }
 

@@ -209,6 +209,46 @@ fn admission_charges_only_for_ids_that_are_old() {
     assert!(estimate_time_us(&build_random_ids(4000..5000)) < 0.0);
 }
 
+#[test]
+fn prefetched_ids_need_no_read_in_their_block_until_they_expire() {
+    let fixture = Fixture::create(20_000);
+    let store = &mut fixture.open_store().unwrap();
+    let ids = fixture.list_preloaded_ids(1, 20_000).split_off(5000);
+    let (preparer, block) = (
+        store.executor.get_preparer(),
+        fixture.build_block(store, 1, &ids),
+    );
+    assert!(preparer.needs_prefetch(block.requests().next().unwrap()));
+    for request in block.requests() {
+        preparer.prefetch_keys(IdLogKind::Window, &list_request_keys(request).window_keys);
+    }
+    preparer.expire_prefetched_keys();
+    assert_eq!(fixture.measure_lookups(store, 1, &ids), 0);
+    assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 0);
+    preparer.expire_prefetched_keys();
+    assert!(fixture.measure_lookups(store, 1, &ids) > 0);
+}
+
+#[test]
+fn id_that_is_paid_after_its_prefetch_is_a_duplicate() {
+    let fixture = Fixture::create(20_000);
+    let store = &mut fixture.open_store().unwrap();
+    let mut ids = build_ids(START_MS - 100..START_MS + 100);
+    ids.extend((1..200).map(|it: u128| TransferId::from(it.reverse_bits())));
+    let payer = BankId(1);
+    let keys = Vec::from_iter(ids.iter().map(|id| TransferKey { payer, id: *id }));
+    let preparer = store.executor.get_preparer();
+    preparer.prefetch_keys(IdLogKind::Window, &keys);
+    assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), ids.len());
+    // Each round flushes the memtable, and the later ones merge the runs.
+    for round in 1..20 {
+        let other_ids = [build_ordered_id(START_MS, round), u128::from(round).into()];
+        assert_eq!(fixture.send_ids(store, 2, &other_ids).unwrap(), 2);
+        preparer.prefetch_keys(IdLogKind::Window, &keys[..round as usize]);
+        assert_eq!(fixture.send_ids(store, 1, &ids).unwrap(), 0);
+    }
+}
+
 /// A tree has three levels from 65,026 entries on, and the entries of one millisecond span many leaves.
 #[test]
 fn every_id_is_found_in_a_tree_of_any_height() {

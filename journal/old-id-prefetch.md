@@ -1,0 +1,20 @@
+# Old ids are read before they are ordered
+
+**Problem.** A request is admitted whole, so the limit of `old-id-limit.md` lets each entry node pass one request of 8,192 old ids at a time. With four cold nodes on one disk
+all banks then waited 5 s for those reads. The limit bounded the mean, and not the longest wait.
+
+| option | verdict |
+|---|---|
+| refuse a request that exceeds the limit, and let the client split it | A resend of a large request after an outage would be refused for ever in every program that does not split, and a linked chain cannot be split |
+| entry nodes take turns | One request still stops all banks for over a second |
+| read when the batch is stored | That is 100 to 200 ms ahead, and the reads take seconds |
+| ack a batch only after the reads | The lane's other banks wait instead |
+| **the entry node holds the request until a quorum has read its keys** | Chosen |
+
+The entry node sends the keys to all nodes, and passes the request on once it and 2f peers have answered, or a timeout after its own reads. Each node keeps the results in memory, since the
+scenario evicts the page cache every second. A result has the cover of its view, like a prepared block's, so the block searches only the runs that were written since. A stale or forged list of keys
+therefore costs time only.
+
+The thread looks up 128 keys per turn and then pauses as long, so that a hostile peer gets at most half of one thread and a short queue on the device. Such a peer can still order old requests
+in its own lane, as before.
+
