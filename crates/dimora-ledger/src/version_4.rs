@@ -3,14 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{BankId, NodeId, PublicKey, RetentionRule, RuleVersion, Timestamp, encode};
+use dimora_types::{BankId, NodeId, PublicKey, RetentionRule, Timestamp, encode};
 
 use crate::calendar::Calendar;
 use crate::details_keys::DetailsKeys;
 use crate::hashed::Hashed;
-use crate::id_log::IdLog;
-use crate::ledger::Ledger;
-use crate::permanent::{MarkerUsage, PermanentState};
+use crate::permanent::PermanentState;
 use crate::registry::{CommandBlocks, DebitSuspensions};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -42,52 +40,5 @@ impl Version4State {
             self.permanent.compute_digest(),
             self.details_keys.compute_digest(),
         ))
-    }
-}
-
-impl Ledger {
-    #[inline]
-    pub(crate) fn has_version_4_rules(&self) -> bool {
-        self.version >= RuleVersion::V4
-    }
-
-    /// Returns true if the bank is suspended, wholly or for debits only.
-    #[inline]
-    pub(crate) fn are_debits_suspended(&self, bank: BankId) -> bool {
-        self.directory().is_suspended(bank) || self.version_4.debit_suspensions.contains(&bank)
-    }
-
-    /// Returns true while the id window can hold a transfer from earlier rules, or one that `bank` has
-    /// sent with an earlier program. Neither has a guard.
-    pub(crate) fn has_unguarded_ids(&self, bank: Option<BankId>) -> bool {
-        let state = &self.version_4;
-        let own_until = bank.and_then(|bank| state.unguarded_banks.get(&bank).copied());
-        !self.has_version_4_rules()
-            || state.unguarded_until.max(own_until) >= Some(self.id_horizon())
-    }
-
-    /// The markers of undated transfers, their guards, and the pins. Its generations never expire.
-    pub fn permanent_log(&self) -> &IdLog {
-        self.version_4.permanent.log()
-    }
-
-    /// The keys that may read the outcome stream, besides the operators'.
-    pub fn auditors(&self) -> &BTreeSet<PublicKey> {
-        &self.version_4.auditors
-    }
-
-    /// The nodes that the operators have barred from being the master's primary.
-    pub fn barred_nodes(&self) -> &BTreeSet<NodeId> {
-        &self.version_4.barred_nodes
-    }
-
-    pub fn get_retention_rule(&self) -> RetentionRule {
-        let genesis_rule = self.cluster.spec().retention.as_ref();
-        let rule = self.version_4.retention_rule.as_ref().or(genesis_rule);
-        rule.cloned().unwrap_or_default()
-    }
-
-    pub fn get_marker_usage(&self) -> MarkerUsage {
-        self.version_4.permanent.get_marker_usage()
     }
 }

@@ -1,9 +1,9 @@
 //! Rule version 2, its handling of a fall of ledger time, and the upgrade from it.
 
-use dimora_types::Timestamp;
+use dimora_types::{RuleVersion, Timestamp};
 
 use super::{Rules, version_3};
-use crate::clock::Step;
+use crate::clock::{Clock, Step};
 use crate::ledger::Ledger;
 use crate::timeline::Timeline;
 
@@ -21,7 +21,12 @@ pub(super) const RULES: Rules = Rules {
 };
 
 impl Ledger {
-    pub(crate) fn apply_version_2_stamp(&mut self, stamp: Timestamp) {
+    /// Advances ledger time under rule version 1 or 2.
+    pub(crate) fn apply_stamp_without_timeline(&mut self, stamp: Timestamp) {
+        if self.version == RuleVersion::V1 {
+            self.clock = Clock::from_confirmed_time(stamp);
+            return;
+        }
         let undone_steps = self.clock.apply_stamp(stamp, self.cluster.id_window());
         if !undone_steps.is_empty() {
             self.clock.record_fall(self.height);

@@ -1,5 +1,7 @@
 //! Rule version 3, and the upgrade from it.
 
+mod state_hash;
+
 use super::{CURRENT, Rules};
 use crate::ledger::Ledger;
 use crate::limits::MAX_PENDING_TIMEOUT;
