@@ -25,6 +25,8 @@ pub struct Load {
     pub payees: Option<RangeInclusive<u32>>,
     /// The transfers per request.
     pub size: RangeInclusive<u64>,
+    /// The share of the transfers whose id is a UUID of version 7.
+    pub time_ordered_share: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,7 @@ impl Load {
             payers: None,
             payees: None,
             size: 1..=1,
+            time_ordered_share: 0.0,
         }
     }
 }

@@ -139,10 +139,13 @@ impl Workload {
         if payee == payer {
             payee = BankId(payer.0 % self.administration.bank_count + 1);
         }
-        let (id, amount) = (
-            TransferId(self.random.draw_bytes()),
-            self.random.draw_range(1..=100),
-        );
+        let mut id = TransferId(self.random.draw_bytes());
+        if load.time_ordered_share > 0.0 && self.random.draw_bool(load.time_ordered_share) {
+            // The time in milliseconds, the version and the variant.
+            id.0[..6].copy_from_slice(&now.0.to_be_bytes()[2..]);
+            (id.0[6], id.0[8]) = (0x70, 0x80);
+        }
+        let amount = self.random.draw_range(1..=100);
         Transfer::new(id, payee, Amount(amount), Currency::EUR, now)
     }
 

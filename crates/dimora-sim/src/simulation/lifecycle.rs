@@ -66,6 +66,11 @@ impl Simulation {
         host.planned_crash = Some((kind, downtime));
     }
 
+    pub fn list_files(&self, node: NodeId) -> Vec<String> {
+        let disk = &self.hosts[node.index()].disk;
+        dimora_storage::Disk::list_files(disk).unwrap_or_default()
+    }
+
     /// Saves the image that [`DiskDamage::Rollback`] returns to.
     pub fn copy_disk(&mut self, node: NodeId) {
         let host = &mut self.hosts[node.index()];

@@ -5,6 +5,7 @@ mod collusion;
 mod disk_faults;
 pub mod forged_logs;
 mod hostile_nodes;
+mod index_merges;
 mod key_change;
 mod ledger_time;
 mod procedures;
