@@ -41,7 +41,7 @@ use key::IndexKey;
 use memtable::Memtable;
 use merge::{IdEntryFormat, SweepPolicy, is_recent};
 pub(crate) use open::get_id_log;
-pub(crate) use page_file::{PageFile, PageFileId};
+pub(crate) use page_file::{PageFile, PageFileId, PagePosition};
 use page_store::PageStore;
 pub(crate) use prepared::{IdProber, ProbedKeys};
 use prepared::{Probe, ProbeResult, ProberState};

@@ -38,6 +38,13 @@ impl PageFileId {
     }
 }
 
+/// The first pages of a file, and their digest.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct PagePosition {
+    page_count: u64,
+    digest: Digest,
+}
+
 #[derive(Clone)]
 pub(crate) struct PageFile {
     pub file: RecordFile,
@@ -226,7 +233,28 @@ impl PageFile {
         self.read_verified_pages(|_, _| Ok(()))
     }
 
-    /// The same, and calls `visit` with each page before the result is known.
+    /// Like [`Self::verify_digest`], for up to `page_count` pages from `position` on. Returns the position
+    /// after them, or `None` at the end of the file.
+    pub fn verify_part(
+        &self,
+        position: PagePosition,
+        page_count: u64,
+    ) -> Result<Option<PagePosition>> {
+        let start = self.pages.start + position.page_count;
+        let end = self.pages.end.min(start + page_count);
+        let mut digest = position.digest;
+        self.read_pages(start..end, |_, page| {
+            digest = hash_id_page(&digest, page);
+            Ok(())
+        })?;
+        if end == self.pages.end && digest != self.digest {
+            return Err(self.file.report_damage(FILE_HEADER_BYTES));
+        }
+        let page_count = end - self.pages.start;
+        Ok((end < self.pages.end).then_some(PagePosition { page_count, digest }))
+    }
+
+    /// Like [`Self::verify_digest`], and calls `visit` with each page before the result is known.
     pub(super) fn read_verified_pages(
         &self,
         mut visit: impl FnMut(u64, &[u8]) -> Result<()>,

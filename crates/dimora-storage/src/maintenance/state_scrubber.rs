@@ -1,7 +1,9 @@
 //! Finds damage in the page files and in the runs of the account history before a lookup or a merge does.
 
+use dimora_ledger::ID_PAGE_BYTES;
+
 use crate::error::{Result, catch_damage, tolerate_damage};
-use crate::ids::PageFileId;
+use crate::ids::{PageFile, PageFileId, PagePosition};
 use crate::index::Run;
 use crate::reader::Reader;
 use crate::state::check_absent_entries;
@@ -9,11 +11,16 @@ use crate::state::check_absent_entries;
 /// The buckets of one step, which hold about 40 MB of history.
 const STEP_BUCKET_COUNT: u64 = 4096;
 
+/// The pages of one step: 15 MB. The syncs of the log wait behind a step's reads.
+const STEP_PAGE_COUNT: u64 = 4096;
+
 /// The position of a pass. Files come and go meanwhile, so it holds none open.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct StateCursor {
     /// The last page file that the pass has visited.
     page_file: Option<PageFileId>,
+    /// Set if the pass has not reached the end of that file.
+    page_position: Option<PagePosition>,
     run_number: u64,
     bucket_index: u64,
     /// True if a step has found damage in the current run.
@@ -53,23 +60,37 @@ impl StateScrubber {
         let cursor = &mut self.cursor;
         let state = &self.reader.state;
         let files = state.checkpoint.list_page_files();
-        let Some(file) = files.iter().find(|it| Some(it.id()) > cursor.page_file) else {
+        let unfinished = cursor.page_position.take().and_then(|position| {
+            let file = files.iter().find(|it| Some(it.id()) == cursor.page_file)?;
+            Some((file, position))
+        });
+        let start_next_file = || {
+            let file = files.iter().find(|it| Some(it.id()) > cursor.page_file)?;
+            file.file.release_cache();
+            Some((file, PagePosition::default()))
+        };
+        let Some((file, position)) = unfinished.or_else(start_next_file) else {
             return Ok(None);
         };
         cursor.page_file = Some(file.id());
-        file.file.release_cache();
         // It is opened again, since a start will need its name and its header too.
-        let copy = file.open_copy(&self.reader.log.directory);
-        let copy = tolerate_damage(copy.and_then(|it| it.verify_digest().map(|()| it)))?;
+        let copy = tolerate_damage(file.open_copy(&self.reader.log.directory))?;
         // A copy onto the file has another salt, under which the executor can neither read nor append.
-        let is_intact = copy.is_some_and(|it| it.file.salt == file.file.salt);
+        let copy = copy.filter(|it| it.file.salt == file.file.salt);
+        let verify = |copy: PageFile| tolerate_damage(copy.verify_part(position, STEP_PAGE_COUNT));
+        let result = copy.map(verify).transpose()?.flatten();
+        let size_bytes = (file.file.get_size()?).min(STEP_PAGE_COUNT * ID_PAGE_BYTES as u64);
+        cursor.page_position = result.flatten();
+        if cursor.page_position.is_some() {
+            return Ok(Some(size_bytes));
+        }
         let current_files = state.checkpoint.list_page_files();
-        if is_intact {
+        if result.is_some() {
             state.damage.clear_page_file(file.id());
         } else if (current_files.iter()).any(|it| it.file.salt == file.file.salt) {
             state.damage.insert_page_file(file.id());
         }
-        file.file.get_size().map(Some)
+        Ok(Some(size_bytes))
     }
 
     /// Repeats the start's search for holes once the read error that interrupted it has passed.

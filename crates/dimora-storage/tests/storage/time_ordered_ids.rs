@@ -249,6 +249,34 @@ fn id_that_is_paid_after_its_prefetch_is_a_duplicate() {
     }
 }
 
+/// The newest generations have more pages than one step reads.
+#[test]
+fn scrub_reads_a_large_generation_in_steps_and_finds_damage_in_the_last() {
+    let (cluster, disk) = (TestCluster::new(4, 3), SimulatedDisk::default());
+    let mut preload = IdPreload::new(&cluster.file, 3_400_000, Timestamp(START_MS));
+    preload.is_time_ordered = true;
+    let options = StoreOptions {
+        startup_verification_bytes: 0,
+        ..StoreOptions::default()
+    };
+    let shared_disk: Arc<dyn Disk> = Arc::new(disk.clone());
+    preload_ids(&shared_disk, &cluster.file, &preload, &options).unwrap();
+    let store = Store::open(shared_disk, &cluster.file, options).unwrap();
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    let mut count_steps = || {
+        let steps = std::iter::repeat_with(|| maintenance.scrub_next_segment().unwrap());
+        steps
+            .take_while(|it| *it != ScrubStep::PassComplete)
+            .count()
+    };
+    let names = list_files(&disk, ".pages");
+    assert!(count_steps() >= 2 * names.len());
+    assert!(!store.reader.is_id_log_damaged());
+    flip_bit(&disk, &names[3], read_file(&disk, &names[3]).len() - 1);
+    count_steps();
+    assert!(store.reader.is_id_log_damaged());
+}
+
 /// A tree has three levels from 65,026 entries on, and the entries of one millisecond span many leaves.
 #[test]
 fn every_id_is_found_in_a_tree_of_any_height() {
