@@ -69,6 +69,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Figures that cannot look healthy during a stall](service-figures.md)
 - [Limits on connections](connection-limits.md)
 - [A limit on one bank's old ids](old-id-limit.md)
+- [Old ids are read before they are ordered](old-id-prefetch.md)
 - [The simulator runs the real client and the real admission](real-clients-in-the-simulator.md)
 
 ## Links
@@ -86,6 +87,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [The state hash](state-hash.md)
 - [What the state hash costs under rule version 2](running-hash-and-pending-set.md)
 - [Reservations at 100,000 per second](reservations.md)
+- [The ledger in detail](ledger-in-detail.md)
 - [Markers, guards, pins and replays](repeat-checks.md)
 - [An id that is reused within the id window](reused-id-on-another-day.md)
 - [A statement's time bound is pinned to a sequence number](statement-pins.md)
@@ -112,6 +114,8 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [A copy is as untrusted as a peer](untrusted-copies.md)
 - [Pruning under a signed retention rule](retention-rule.md)
 - [Joining by a snapshot from the peers](snapshot-join.md)
+- [Account entries and evidence from the peers](history-from-peers.md)
+- [Storage in detail](storage-in-detail.md)
 - [The rate of a catch-up](catch-up-rate.md)
 - [Fixtures of the first release](format-1-fixtures.md)
 
