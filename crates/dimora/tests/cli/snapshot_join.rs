@@ -87,6 +87,22 @@ fn empty_node_joins_by_a_snapshot_and_then_regains_the_history() {
 }
 
 #[test]
+fn empty_node_regains_the_retained_history_after_all_nodes_have_pruned_block_1() {
+    let fixture = start_pruning_cluster();
+    let heights: Vec<_> = (0..20).map(|_| send_payment(&fixture)).collect();
+    let action = format!("set-retention --prune-below-height {}", heights[10]);
+    execute_command(&fixture, &action).expect_code(0);
+    (0..3).for_each(|node| wait_until_pruned(&fixture, node, heights[5]));
+    fixture.run("local stop --dir .").expect_code(0);
+    fs::remove_dir_all(fixture.get_path("node-3/data")).unwrap();
+    let _processes = start_nodes(&fixture, 0..4);
+    wait_until_joined(&fixture);
+    (fixture.run(&format!("status --wait 60s --history {CLUSTER}"))).expect_code(0);
+    assert!((2..heights[15]).contains(&get_oldest_height(&fixture, 3)));
+    (fixture.run(&format!("verify ledger node-3/data {CLUSTER}"))).expect_code(0);
+}
+
+#[test]
 fn node_whose_peers_have_pruned_its_next_block_joins_with_its_journal() {
     let fixture = start_pruning_cluster();
     execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
