@@ -112,7 +112,7 @@ loses votes: the node learns that from its peers, and abstains. A clean stop add
 
 The scrub reads all segments from the device, newest first, and then the id log and the history. It runs at each start and an hour after each pass, and has a damaged
 active segment sealed first. A segment in which execution, a query or a peer's request meets damage is repaired out of turn.
-`dimora_damaged_segments` counts those that no peer could supply, and `dimora status` names a damaged block or a gap as `damaged_log`. Both raise an alert. The node logs a warning when under
+`dimora_damaged_segments` counts those that no peer could supply, and `dimora status` names a damaged or lost block as `damaged_log`. Both raise an alert. The node logs a warning when under
 15% of its disk is free, and the data disk and the archive each have an alert for that.
 
 ## An archive that hangs

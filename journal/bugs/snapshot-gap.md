@@ -11,5 +11,8 @@ It announced its oldest block, so `status` counted it as holding the whole histo
 
 The first version took a segment that starts at that height for the end of the gap. It can be an empty one from before the snapshot, which the tests showed at once.
 
-Tests: `blocks_before_a_gap_are_announced_only_once_it_is_filled`, `log_with_a_gap_is_verified_and_its_later_blocks_are_backed_up`, `lost_segment_is_no_gap_from_a_snapshot`,
+A run of 30 minutes at 405,000/s then showed three false alarms on a node that fell behind its pruning peers. The fetch logged the node's own shorter page file as damage. The gap counted as a
+damaged segment, with an alert, and was requested from peers that had pruned it. And `block_unavailable` called for a restore, just before the node fetched a snapshot by itself. A gap is now treated like the blocks before the log.
+
+Tests: `gap_is_no_damage_and_is_not_requested_from_peers_that_have_pruned_it`, `blocks_before_a_gap_are_announced_only_once_it_is_filled`, `log_with_a_gap_is_verified_and_its_later_blocks_are_backed_up`, `lost_segment_is_no_gap_from_a_snapshot`,
 `node_with_a_permanent_gap_can_back_up_its_later_blocks`.

@@ -36,8 +36,8 @@ pub enum Problem {
     )]
     DuplicateProcess { node: NodeId },
     #[error(
-        "no reachable node holds block {height}, so catching up cannot end; \
-         restore this node from a newer backup, or go back to a data directory that holds the block"
+        "no reachable node holds block {height}, so this node asks its peers for a snapshot; \
+         only if this lasts, restore this node from a newer backup, or go back to a data directory that holds the block"
     )]
     BlockUnavailable { height: Height },
     #[error(

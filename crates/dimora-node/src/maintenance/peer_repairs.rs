@@ -198,7 +198,6 @@ impl PeerRepairs {
                 Ok(()) => {
                     // A peer that is down or has pruned the blocks would delay the next repair again.
                     self.plan.peers.clone_from(&source.plan().peers);
-                    tracing::info!(?heights, "a damaged or missing log segment is repaired");
                     self.context.metrics.repaired_segments.inc();
                     return Ok(true);
                 }
@@ -223,10 +222,6 @@ impl PeerRepairs {
         }
         // With several hostile peers, no rotation may have them all behind the correct ones.
         self.plan.peers.shuffle(&mut rand::rng());
-        tracing::warn!(
-            ?heights,
-            "a log segment is damaged or missing, and no peer could supply it"
-        );
         Ok(false)
     }
 }

@@ -154,10 +154,7 @@ impl MaintenanceTasks {
 
     fn repair_next_segment(&mut self) -> Result<Duration, StorageError> {
         if let ScrubStep::Damaged(heights) = self.run_scrub_step()? {
-            if self
-                .repairs
-                .repair_blocks(&mut self.maintenance, heights.clone())?
-            {
+            if self.repair_damage(heights.clone())? {
                 return Ok(Duration::ZERO);
             }
             if !self.reader.is_awaiting_pages() {
@@ -168,6 +165,19 @@ impl MaintenanceTasks {
             }
         }
         Ok(IDLE_INTERVAL)
+    }
+
+    /// Returns true on success.
+    fn repair_damage(&mut self, heights: Range<Height>) -> Result<bool, StorageError> {
+        let is_repaired = (self.repairs).repair_blocks(&mut self.maintenance, heights.clone())?;
+        match is_repaired {
+            true => tracing::info!(?heights, "a damaged or missing log segment is repaired"),
+            false => tracing::warn!(
+                ?heights,
+                "a log segment is damaged or missing, and no peer could supply it"
+            ),
+        }
+        Ok(is_repaired)
     }
 
     fn rebuild_history(&mut self) -> Result<Duration, StorageError> {
@@ -214,15 +224,20 @@ impl MaintenanceTasks {
             && self.reader.get_awaited_height().is_none()
     }
 
-    /// Fetches `heights`, which end at the log's first block. A failure is retried within the pass, whose
+    /// Fetches `heights`, which the node lacks without damage. A failure is retried within the pass, whose
     /// remaining files can take hours.
     fn backfill_log(&mut self, heights: Range<Height>) -> Result<Duration, StorageError> {
         if self.is_catching_up() {
             self.maintenance.return_to_backfill();
             return Ok(IDLE_INTERVAL);
         }
-        let result = self.repairs.repair_blocks(&mut self.maintenance, heights);
+        let result = (self.repairs).repair_blocks(&mut self.maintenance, heights.clone());
         self.is_after_repair = matches!(result, Ok(true));
+        match result {
+            Ok(true) => tracing::info!(?heights, "older blocks are fetched"),
+            Ok(false) => tracing::info!(?heights, "no peer has supplied these older blocks yet"),
+            Err(_) => {}
+        }
         let previous_delay = self
             .backfill_retry
             .map_or(MIN_PASS_DELAY, |(_, delay)| delay);
@@ -243,11 +258,11 @@ impl MaintenanceTasks {
             ScrubStep::Intact { size_bytes } => Ok(Duration::from_secs_f64(
                 size_bytes as f64 / self.scrub_bytes_per_s,
             )),
-            ScrubStep::Damaged(heights) if heights.end <= self.reader.get_first_height() => {
+            ScrubStep::Damaged(heights) if self.reader.is_backfill(&heights) => {
                 self.backfill_log(heights)
             }
             ScrubStep::Damaged(heights) => {
-                let result = self.repairs.repair_blocks(&mut self.maintenance, heights);
+                let result = self.repair_damage(heights);
                 self.is_after_repair = matches!(result, Ok(true));
                 self.unrepaired_count += i64::from(!self.is_after_repair);
                 result.map(|_| Duration::ZERO)

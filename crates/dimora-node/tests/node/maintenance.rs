@@ -443,7 +443,10 @@ async fn status_names_lost_evidence_after_the_node_has_pruned_past_the_loss() {
     .await;
     // A clean stop writes a checkpoint, whose ledger lists the view.
     (0..4).for_each(|index| cluster.stop_node(index));
-    std::fs::remove_file(paths[1].join(evidence_name)).unwrap();
+    // With f+1 copies left, the node would fetch it.
+    for path in &paths[1..] {
+        std::fs::remove_file(path.join(evidence_name)).unwrap();
+    }
     for (index, local_segment_count) in [(0, 1000), (1, 1), (2, 1000), (3, 1000)] {
         std::fs::remove_file(paths[index as usize].join(FIRST_SEGMENT_NAME)).unwrap();
         cluster.start_node_with(index, |config, hooks| {

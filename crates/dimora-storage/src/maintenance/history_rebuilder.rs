@@ -40,10 +40,11 @@ impl HistoryRebuilder {
             || self.has_damaged_pages()
             || reader.headers.has_lost_headers.load(Ordering::Relaxed)
             || reader.outcomes.has_lost_records.load(Ordering::Relaxed);
+        let can_start = self.is_block_available(1) && reader.log.list_gaps().is_empty();
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.rebuild.take() {
             Some(rebuild) => rebuild,
-            None if is_incomplete && self.is_block_available(1) => SecondExecution::start(reader)?,
+            None if is_incomplete && can_start => SecondExecution::start(reader)?,
             None => return Ok(false),
         };
         let height = rebuild.height();

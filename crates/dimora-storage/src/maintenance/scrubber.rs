@@ -86,7 +86,9 @@ impl Scrubber {
 
     /// Returns to the blocks before the log, if the pass has given up on them.
     pub fn return_to_backfill(&mut self) {
-        self.scrubbed_from = self.scrubbed_from.max(self.reader.get_first_height());
+        self.scrubbed_from = self
+            .scrubbed_from
+            .max(self.reader.get_contiguous_first_height());
     }
 
     pub fn prioritize_awaited_block(&mut self) -> bool {
@@ -95,7 +97,7 @@ impl Scrubber {
         let first_height = self.reader.get_first_height();
         let is_known = |range| self.reader.state.damage.contains_blocks(range);
         let suspect_height = self.reader.log.suspect_height.lock().take();
-        let suspect_height = suspect_height
+        let suspect_height = (suspect_height.filter(|it| !self.reader.log.is_in_gap(*it)))
             .filter(|it| *it >= first_height && !find_range(*it).is_some_and(is_known));
         let Some(height) = self.reader.get_awaited_height().or(suspect_height) else {
             return false;
@@ -128,6 +130,7 @@ impl Scrubber {
         self.has_step_failed |= result.is_err() && has_advanced;
         let step = result?;
         match &step {
+            ScrubStep::Damaged(heights) if self.reader.log.is_in_gap(heights.start) => {}
             ScrubStep::Damaged(heights) => _ = record_missing_blocks(&self.reader, heights),
             ScrubStep::PassComplete if self.interrupted_from.is_none() => {
                 let has_step_failed = std::mem::take(&mut self.has_step_failed);
@@ -191,8 +194,12 @@ impl Scrubber {
             .last_key_value()
             .map_or(heights.start, |(height, _)| height.saturating_add(1));
         let gap = stored_end.min(heights.end)..heights.end;
+        let is_skipped = log.list_gaps().contains(&gap);
+        if is_skipped && !has_unchecked_segments && self.reader.have_peers_pruned_below(gap.end) {
+            return Ok(ScrubStep::Intact { size_bytes });
+        }
         if gap.end - gap.start > DEFAULT_GAP_BLOCK_COUNT
-            || log.list_gaps().contains(&gap)
+            || is_skipped
             || !gap.is_empty() && has_unchecked_segments
         {
             return self.report_gap(heights.start, gap);

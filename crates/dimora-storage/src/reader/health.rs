@@ -39,7 +39,8 @@ impl Reader {
     }
 
     /// Like [`Self::is_history_incomplete`], and true as well while evidence of a pruned block is missing,
-    /// or while a node lacks old blocks that it must keep, unless it and all peers have pruned them.
+    /// or while a node lacks old blocks that it must keep, unless it and all peers have pruned them, or while
+    /// a snapshot's gap remains.
     pub fn lacks_history(&self) -> bool {
         let retention = &self.state.retention;
         let lacks_blocks = retention.keeps_history()
@@ -48,6 +49,7 @@ impl Reader {
         self.is_history_incomplete()
             || self.state.history.evidence().is_incomplete()
             || lacks_blocks
+            || !self.log.list_gaps().is_empty()
             || self.needs_unreleased_blocks()
     }
 

@@ -64,6 +64,11 @@ impl Reader {
         self.log.get_contiguous_first_height()
     }
 
+    /// Returns true if the node lacks `heights` without damage: they precede its log, or a snapshot has skipped them.
+    pub fn is_backfill(&self, heights: &Range<Height>) -> bool {
+        heights.end <= self.get_first_height() || self.log.is_in_gap(heights.start)
+    }
+
     /// Returns the maximal ranges of stored blocks, in ascending order. It reads every segment's table.
     pub fn list_block_ranges(&self) -> Result<Vec<RangeInclusive<Height>>> {
         self.log.list_block_ranges()

@@ -31,8 +31,11 @@ impl Reader {
 
     /// Returns true if no peer could supply a block before [`Self::get_first_height`].
     pub(super) fn have_peers_pruned(&self) -> bool {
-        let first_height = self.get_first_height();
-        let is_gone = |height: Height| height > 1 && height.saturating_add(1) >= first_height;
+        self.have_peers_pruned_below(self.get_first_height())
+    }
+
+    pub(crate) fn have_peers_pruned_below(&self, end_height: Height) -> bool {
+        let is_gone = |height: Height| height > 1 && height.saturating_add(1) >= end_height;
         self.state
             .retention
             .get_oldest_peer_height()

@@ -13,7 +13,7 @@ use super::Requests;
 use super::page_download::{PageDownload, PagesResult};
 use crate::directory::DataDirectory;
 use crate::disk::check_space;
-use crate::error::{Result, tolerate_damage};
+use crate::error::Result;
 use crate::ids::{PageFile, PageFileId, get_id_log};
 
 /// With the default rate of each peer, this many fill a link of 2 Gbit/s beside one that withholds.
@@ -102,8 +102,11 @@ impl PageFetch {
         };
         let id = PageFileId::new(log, &generation);
         let has_intact_file = |directory: &DataDirectory| -> Result<bool> {
-            let verify = || PageFile::open(directory, log, &generation)?.verify_digest();
-            Ok(directory.contains_file(&id.format_name())? && tolerate_damage(verify())?.is_some())
+            match PageFile::open(directory, log, &generation).and_then(|it| it.verify_digest()) {
+                // The node's own file is absent or shorter if the node is behind, which is no damage.
+                Err(error) if error.is_damage() => Ok(false),
+                result => result.map(|()| true),
+            }
         };
         if !has_intact_file(&self.directory)? {
             self.directory.remove_file(&id.format_name())?;

@@ -198,6 +198,33 @@ fn blocks_before_a_gap_are_announced_only_once_it_is_filled() {
 }
 
 #[test]
+fn gap_is_no_damage_and_is_not_requested_from_peers_that_have_pruned_it() {
+    let script = create_script();
+    let reader = script
+        .open_store(&create_disk_with_gap(&script))
+        .unwrap()
+        .reader;
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    for (oldest_peer_height, expected) in [(1, Some(13..41)), (30, Some(31..41)), (40, None)] {
+        reader.set_oldest_peer_height(Some(oldest_peer_height));
+        let mut requested = None;
+        loop {
+            match maintenance.scrub_next_segment().unwrap() {
+                ScrubStep::Damaged(heights) => requested = Some(heights),
+                ScrubStep::PassComplete => break,
+                _ => {}
+            }
+        }
+        assert_eq!(requested, expected);
+        assert_eq!(
+            (reader.get_damaged_height(), reader.get_damage_count()),
+            (None, 0)
+        );
+        assert!(reader.lacks_history());
+    }
+}
+
+#[test]
 fn log_with_a_gap_is_verified_and_its_later_blocks_are_backed_up() {
     let script = create_script();
     let disk = create_disk_with_gap(&script);

@@ -112,7 +112,7 @@ fn pruning_nodes_regain_the_unreleased_history_after_a_snapshot() {
     );
 }
 
-/// Only an execution from block 1 derives the entries, so the owner must keep the old directory.
+/// No peer has block 1, and only one has the entries, so the owner must keep the old directory.
 #[test]
 fn a_node_reports_the_unreleased_history_that_it_cannot_regain() {
     let fixture = start_pruning_cluster();
@@ -120,6 +120,13 @@ fn a_node_reports_the_unreleased_history_that_it_cannot_regain() {
     let action = format!("set-retention --prune-below-height {}", heights[10]);
     execute_command(&fixture, &action).expect_code(0);
     (0..4).for_each(|node| wait_until_pruned(&fixture, node, 1));
+    fixture.run("local stop --dir .").expect_code(0);
+    for node in 0..3 {
+        for name in ["history", "history.copy"] {
+            fixture.write_file(&format!("node-{node}/data/{name}"), "damaged");
+        }
+    }
+    fixture.run("local start --dir .").expect_code(0);
     restore_snapshot(&fixture, 0, heights[12]);
     // A segment starts with the proposal before it, so a peer cannot supply its own oldest block.
     wait_until("node 0 has fetched the blocks", || {

@@ -120,10 +120,20 @@ fn node_whose_peers_have_pruned_its_next_block_joins_with_its_journal() {
             .read_file("node-3/node.log")
             .contains("installing the fetched snapshot")
     );
+    check_absence_of_damage(&fixture);
     wait_until_pruned(&fixture, 3, height);
     wait_until("the gap in the log is gone", || {
-        !(fixture.get_status()["problems"].to_string()).contains("damaged_log")
+        !(fixture.get_status()["problems"].to_string()).contains("incomplete_history")
     });
+    check_absence_of_damage(&fixture);
+}
+
+/// Neither a snapshot nor its gap is damage.
+fn check_absence_of_damage(fixture: &Fixture) {
+    let log = fixture.read_file("node-3/node.log");
+    assert!(!log.contains("damaged"), "{log}");
+    let problems = fixture.get_status()["problems"].to_string();
+    assert!(!problems.contains("damaged"), "{problems}");
 }
 
 /// The node keeps its blocks from before the snapshot, and no peer can fill the gap after them.
@@ -147,8 +157,10 @@ fn node_with_a_permanent_gap_can_back_up_its_later_blocks() {
     });
     let verify = |path| fixture.run(&format!("verify ledger {path} {CLUSTER} --json"));
     let report = verify("node-3/data").expect_json(0);
-    assert_eq!(report["earlier_ranges"][0][0], 1);
+    assert!(report["earlier_ranges"][0][1].as_u64().unwrap() < height);
     assert!(report["first_height"].as_u64() > Some(height));
     assert!(verify("backup").expect_json(0)["first_height"].as_u64() > Some(height));
     (fixture.run(&format!("backup restore backup restored {CLUSTER}"))).expect_code(0);
+    check_absence_of_damage(&fixture);
+    assert!((fixture.get_status()["problems"].to_string()).contains("incomplete_history"));
 }

@@ -67,6 +67,10 @@ impl LogReader {
         self.state.lock().list_gaps().collect()
     }
 
+    pub fn is_in_gap(&self, height: Height) -> bool {
+        (self.state.lock().list_gaps()).any(|gap| gap.contains(&height))
+    }
+
     /// Returns the end of the last gap, or else the first height.
     pub fn get_contiguous_first_height(&self) -> Height {
         let last_gap = self.list_gaps().pop();

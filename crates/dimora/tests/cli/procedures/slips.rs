@@ -50,7 +50,10 @@ fn node_whose_peers_have_pruned_is_restored_from_another_owners_backup() {
     wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
 
     damage_checkpoint(&owners[3]);
-    wait_for_status_text(&site, "cannot end; restore this node from a newer backup");
+    wait_for_status_text(
+        &site,
+        "if this lasts, restore this node from a newer backup",
+    );
     let status = site
         .ann
         .run("dimora status --cluster cluster.toml --wait 1s");
@@ -74,7 +77,10 @@ fn two_damaged_nodes_that_keep_their_votes_end_the_stall_by_a_restore() {
     let load = Load::start(&site.banks);
     wait_until_first_segment_is_removed(&site, &[0, 1, 2, 3]);
     owners[2..].iter().for_each(damage_checkpoint);
-    wait_for_status_text(&site, "cannot end; restore this node from a newer backup");
+    wait_for_status_text(
+        &site,
+        "if this lasts, restore this node from a newer backup",
+    );
     // They would go on voting until they are far behind.
     for owner in &owners[2..] {
         owner.run("systemctl stop dimora").expect_code(0);
