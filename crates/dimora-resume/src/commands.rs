@@ -2,6 +2,7 @@
 //! same members at the start of the era.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use dimora_storage::Store;
 use dimora_types::{ClusterFile, EncodedCommand, Era, SealedCommands, SignedCommand, UpdateError};
@@ -74,6 +75,21 @@ pub(crate) fn collect_commands(
         }
     }
     Ok(commands.into_values().collect())
+}
+
+/// Returns the ranges of numbers from `next_sequence` on that the ascending `commands` leave out.
+pub(crate) fn list_skipped_sequences(
+    mut next_sequence: u64,
+    commands: &[SignedCommand],
+) -> Vec<RangeInclusive<u64>> {
+    let mut ranges = Vec::new();
+    for command in commands {
+        if command.sequence > next_sequence {
+            ranges.push(next_sequence..=command.sequence - 1);
+        }
+        next_sequence = next_sequence.max(command.sequence + 1);
+    }
+    ranges
 }
 
 /// Returns the forms of `commands` that every bank may read, and seals what those omit.

@@ -1,6 +1,7 @@
 //! Writes the record of the next era, and the ledger at its base.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dimora_storage::{Disk, SurvivingCopy};
@@ -8,7 +9,7 @@ use dimora_types::{
     AdminAction, Cut, Era, EraRecord, Height, NodeId, SealingKey, SignedCommand, Timestamp, Tip,
 };
 
-use crate::commands::{check_commands, collect_commands, seal_commands};
+use crate::commands::{check_commands, collect_commands, list_skipped_sequences, seal_commands};
 use crate::error::{Result, ResumeError};
 use crate::plan_options::PlanOptions;
 use crate::pool::{Pool, get_certified_tip};
@@ -24,6 +25,8 @@ pub struct Plan {
     pub base_time: Timestamp,
     /// A height above the base that a certificate or a lock names, and whose data no source has.
     pub unreached_height: Option<Height>,
+    /// The numbers before the last repeated command whose commands neither the base nor the record holds.
+    pub skipped_sequences: Vec<RangeInclusive<u64>>,
 }
 
 /// Selects the base, and builds its ledger in the empty `target`, from which nodes can install it.
@@ -90,11 +93,13 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
     let era = Era::from_command(&command).expect("the command starts an era");
     check_commands(&store, cluster, &era)?;
     let (first_height, base_time) = (store.reader.get_first_height(), ledger.time());
+    let skipped_sequences = list_skipped_sequences(ledger.get_next_sequence(), &commands);
     let sealing_key = ledger.derive_sealing_key(&era);
     store.writer.close()?;
     Ok(Plan {
         era,
         sealing_key,
+        skipped_sequences,
         current_nodes,
         first_height,
         base_time,

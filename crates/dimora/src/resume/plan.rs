@@ -189,6 +189,13 @@ pub fn write_base(
             "warning: the ledger may have reached block {height}, but the sources lack data below it, or need revoked keys; add any other disk or backup"
         ));
     }
+    for sequences in &plan.skipped_sequences {
+        print_diagnostic(format_args!(
+            "warning: the commands from number {} to {} are missing, and the era rolls them back; pass each one that succeeded with --command",
+            sequences.start(),
+            sequences.end()
+        ));
+    }
     Ok(plan)
 }
 

@@ -55,6 +55,26 @@ fn lost_funding_is_shown_to_its_signers_and_not_to_the_banks() {
 }
 
 #[test]
+fn plan_warns_of_a_missing_command_before_a_supplied_one() {
+    let cluster = Fixture::start_cluster(4);
+    send_transfer(&cluster, 1);
+    create_backup(&cluster);
+    execute_command(&cluster, "withdraw --bank bank-2 --amount 5.00+EUR").expect_code(0);
+    execute_command(&cluster, FUNDING).expect_code(0);
+    remove_directories(&cluster, &DATA_DIRECTORIES);
+    let run_plan = |name: &str, options: &str| {
+        let plan = format!("resume plan backup {options} --base {name} --output {name}.json");
+        cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0)
+    };
+
+    let partial = run_plan("partial", "--command command-2.json");
+    let warning = "the commands from number 1 to 1 are missing";
+    assert!(partial.stderr.contains(warning), "{partial:?}");
+    let whole = run_plan("whole", "--command command-1.json --command command-2.json");
+    assert!(!whole.stderr.contains("are missing"), "{whole:?}");
+}
+
+#[test]
 fn commands_of_a_lost_era_need_its_record_on_an_older_base() {
     let cluster = Fixture::start_cluster(4);
     create_backup(&cluster);
