@@ -94,3 +94,5 @@ and the backlog then drained at 470,000 to 510,000/s.
 **What stands in the way** is the `banks` thread. In the single rows the fair queue refused in 47 to 134 periods, while sessions were behind in 1,200 to 4,400 turns. A client
 sends without a limit until its first refusal, so the sockets fill, and each refusal costs a read, a hash and a write on the thread that also sends the receipts. The next step
 is a window in the client from the first request on, and dropping what it has not yet written once a node refuses.
+
+`send-window.md` continues this, and removes the window that followed the thread's rounds.

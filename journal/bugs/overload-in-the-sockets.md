@@ -26,3 +26,5 @@ The client's model shows one part of it: a machine that is offered three times w
 **Cost.** A refusal closes the bank's window, which harmed banks beside hostile lanes until it needed two late turns (`full-lanes.md`).
 
 **Tests.** `backlog_in_a_socket_is_refused_while_the_sessions_lack_processor_time`, and `pong_or_new_connection_sends_no_backlog_to_an_overloaded_node` in the client.
+
+`../send-window.md` has the later fix of what remained, and that test passes.

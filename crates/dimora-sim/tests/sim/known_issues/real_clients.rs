@@ -1,11 +1,11 @@
-//! The open cases of `load/real_clients/`. `journal/two-controllers.md` has the causes.
+//! The open cases of `load/real_clients/`. `journal/send-window.md` has the causes.
 
 use crate::load::real_clients::fixture::*;
-use crate::load::real_clients::outages::{measure_return_of_banks, run_flapping_partition};
+use crate::load::real_clients::outages::run_flapping_partition;
 use crate::load::real_clients::overload::{check_small_banks, run_overload};
 use crate::support::*;
 
-/// The first 300 ms are acked before the executor's speed is known, so small banks wait 1.3 s once.
+/// The first 300 ms are acked before the executor's speed is known, so small banks wait over 1 s once.
 #[test]
 #[should_panic(expected = "a small bank waits")]
 fn three_times_the_capacity_spares_small_banks() {
@@ -41,15 +41,12 @@ fn banks_hear_of_an_overload_within_1_s() {
 #[test]
 #[should_panic(expected = "the flapping partition delays a bank by")]
 fn flapping_partition_delays_no_bank_by_6_s() {
-    for bottleneck in [Bottleneck::Signatures, Bottleneck::Execution] {
-        let wait = run_flapping_partition(bottleneck, CAPACITY_PER_S / 3)
-            .unwrap()
-            .get_longest_wait();
-        assert!(
-            wait < from_s(6),
-            "the flapping partition delays a bank by {wait:?}"
-        );
-    }
+    let simulation = run_flapping_partition(Bottleneck::Signatures, CAPACITY_PER_S / 3).unwrap();
+    let wait = simulation.get_longest_wait();
+    assert!(
+        wait < from_s(6),
+        "the flapping partition delays a bank by {wait:?}"
+    );
 }
 
 /// The copies of a request wait in stalled connections, and reach several nodes at the same moment.
@@ -57,12 +54,4 @@ fn flapping_partition_delays_no_bank_by_6_s() {
 #[should_panic(expected = "of the ordered requests are duplicates")]
 fn flapping_partition_orders_few_duplicates() {
     check_duplicates(&run_flapping_partition(Bottleneck::Execution, CAPACITY_PER_S / 15).unwrap());
-}
-
-/// Executing the backlog takes 2.7 s, and the busiest banks also wait for the others' new requests.
-#[test]
-#[should_panic(expected = "a returning bank waits")]
-fn banks_that_return_with_their_backlog_wait_under_3_s() {
-    let wait = measure_return_of_banks(CAPACITY_PER_S / 3).unwrap();
-    assert!(wait < from_s(3), "a returning bank waits {wait:?}");
 }

@@ -52,7 +52,7 @@ pub fn run_flapping_partition(
 }
 
 /// Cuts off all banks for 8 s. Returns the longest wait, of which the outage is no part.
-pub fn measure_return_of_banks(transfers_per_s: u32) -> Result<Duration, Violation> {
+fn measure_return_of_banks(transfers_per_s: u32) -> Result<Duration, Violation> {
     let mut simulation = start_cluster(transfers_per_s)?;
     let outage = simulation.start_fault(Fault::BanksOffline);
     simulation.run_for(from_s(8))?;
@@ -126,6 +126,14 @@ fn flapping_partition_at_a_light_load_delays_no_bank_by_6_s() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn flapping_partition_at_a_third_of_the_executors_capacity_delays_no_bank_by_6_s() -> TestResult {
+    let wait =
+        run_flapping_partition(Bottleneck::Execution, CAPACITY_PER_S / 3)?.get_longest_wait();
+    assert!(wait < from_s(6), "{wait:?}");
+    Ok(())
+}
+
 /// No request waits through three outages, which takes at least 12 s.
 #[test]
 fn backlog_of_a_flapping_partition_does_not_accumulate() -> TestResult {
@@ -140,6 +148,14 @@ fn backlog_of_a_flapping_partition_does_not_accumulate() -> TestResult {
 fn banks_that_return_with_a_light_backlog_wait_under_3_s() -> TestResult {
     let wait = measure_return_of_banks(CAPACITY_PER_S / 15)?;
     assert!(wait < from_s(3), "{wait:?}");
+    Ok(())
+}
+
+/// New requests are served fairly too, so two thirds of the capacity remain for 8 s of a third. That takes 4 s.
+#[test]
+fn backlog_of_returning_banks_drains_at_the_spare_capacity() -> TestResult {
+    let wait = measure_return_of_banks(CAPACITY_PER_S / 3)?;
+    assert!(wait < from_ms(4600), "{wait:?}");
     Ok(())
 }
 
