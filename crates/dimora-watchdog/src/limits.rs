@@ -11,6 +11,8 @@ use dimora_types::Rule;
 pub struct LagLimits {
     pub margin: Duration,
     pub budget: Duration,
+    /// A primary that is catching up from a pause gets this much more while its lag is under `CATCH_UP_LAG`.
+    pub catch_up_budget: Duration,
     pub leak_divisor: u32,
 }
 
@@ -18,6 +20,7 @@ pub struct LagLimits {
 pub const LAG: LagLimits = LagLimits {
     margin: Duration::from_millis(200),
     budget: Duration::from_millis(1000),
+    catch_up_budget: Duration::ZERO,
     leak_divisor: 50,
 };
 
@@ -25,12 +28,11 @@ pub const LAG: LagLimits = LagLimits {
 pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     margin: Duration::from_millis(1000),
     budget: Duration::from_millis(2300),
+    catch_up_budget: Duration::from_secs(1),
     leak_divisor: 8,
 };
 
-/// A primary that is catching up from a pause gets this much more budget while its lag is under
-/// `CATCH_UP_LAG`. No batch waits longer for that.
-pub const CATCH_UP_BUDGET: Duration = Duration::from_secs(1);
+/// With a longer lag a primary gets no `catch_up_budget`, so no batch waits longer for that.
 pub const CATCH_UP_LAG: Duration = Duration::from_secs(2);
 
 /// For this long after a replacement on complaints, the limits for the cooldown apply (P4).
@@ -95,7 +97,8 @@ pub const DISCONNECTION: Duration = Duration::from_millis(300);
 pub const DISCONNECTION_IN_COOLDOWN: Duration = Duration::from_secs(1);
 /// `unreachable` is suspended for this long after a quorum returns, while nodes redial each other.
 pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
-/// In the cooldown, a primary gets this long after a quorum returns to start voting.
+/// In the cooldown, a primary gets this long after a quorum returns to start voting. Only the time in
+/// which it votes renews that.
 pub const RESTART_GRACE: Duration = Duration::from_secs(5);
 
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).

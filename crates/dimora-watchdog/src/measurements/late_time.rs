@@ -17,7 +17,8 @@ impl LateTime {
     ) -> Duration {
         if lag <= limits.margin {
             // The cap lets a node whose own link was bad for long stop complaining soon after.
-            self.0 = (self.0.min(limits.budget)).saturating_sub(elapsed / limits.leak_divisor);
+            let max_late_time = limits.budget + limits.catch_up_budget;
+            self.0 = (self.0.min(max_late_time)).saturating_sub(elapsed / limits.leak_divisor);
             return Duration::ZERO;
         }
         self.0 += elapsed.min(lag - limits.margin);

@@ -12,6 +12,8 @@ pub struct Reachability {
     quorum_lost_at: Duration,
     primary_connected_at: Duration,
     sampled_at: Duration,
+    /// The part of `RESTART_GRACE` that is used up. Otherwise a flapping quorum would keep a dead primary.
+    used_grace: Duration,
 }
 
 impl Reachability {
@@ -20,8 +22,8 @@ impl Reachability {
             clock: ObservationClock::new(now),
             quorum_lost_at: Duration::ZERO,
             primary_connected_at: Duration::ZERO,
-
             sampled_at: Duration::ZERO,
+            used_grace: Duration::ZERO,
         }
     }
 
@@ -30,8 +32,13 @@ impl Reachability {
     }
 
     pub fn record_sample(&mut self, conditions: &Conditions, now: Duration) {
-        self.sampled_at = self.clock.advance_to(now);
+        let time = self.clock.advance_to(now);
+        let elapsed = time - std::mem::replace(&mut self.sampled_at, time);
         self.clock.set_running(conditions.is_quorum_responsive);
+        self.used_grace = match conditions.has_primary_joined {
+            true => self.used_grace.saturating_sub(elapsed),
+            false => (self.used_grace + elapsed).min(RESTART_GRACE),
+        };
 
         if conditions.is_primary_connected {
             self.primary_connected_at = self.sampled_at;
@@ -43,7 +50,7 @@ impl Reachability {
 
     /// After a restart of all nodes, the first 2f+1 can be voting seconds before a correct primary is.
     pub fn are_nodes_starting(&self) -> bool {
-        self.sampled_at < self.quorum_lost_at + RESTART_GRACE
+        self.sampled_at < self.quorum_lost_at + RESTART_GRACE && self.used_grace < RESTART_GRACE
     }
 
     /// Returns true while the nodes may still be redialling each other.

@@ -236,3 +236,11 @@ fn commits_at_a_constant_distance_are_not_a_low_throughput() {
         assert_eq!(observer.run(STEP_MS, propose_all), None);
     }
 }
+
+/// Each return to a lag under the margin must not renew the budget for catching up.
+#[test]
+fn stalls_of_two_seconds_in_a_row_add_up_in_the_cooldown() {
+    let mut observer = create_observer_in_cooldown();
+    let finding = observer.run(10_000, pause_periodically(1900, 2000));
+    assert_eq!(finding.unwrap().1.rule, Rule::Lag);
+}

@@ -9,6 +9,7 @@ pub mod framing;
 mod heartbeats;
 mod hidden_tips;
 mod late_proposals;
+mod outages;
 mod pauses;
 mod resignations;
 pub mod slow_clusters;
