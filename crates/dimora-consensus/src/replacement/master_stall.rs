@@ -97,7 +97,8 @@ impl MasterStall {
 
     /// Returns true if this node must not vote in `backup`. Beside a slow voter, a batch that a backup commits
     /// could wait for the master beyond the limit of P3. So the backup then commits nothing that the master
-    /// has proposed and not committed, and nothing before a successor has proposed the backlog.
+    /// has proposed and not committed, and nothing before a successor has proposed the backlog. It also waits
+    /// while this node's vote is uncommitted, since a pause of the primary would add to the slow voter's delay.
     pub fn holds_back(
         &self,
         backup: &Instance,
@@ -114,6 +115,7 @@ impl MasterStall {
         };
         self.has_slow_voter
             && (is_takeover_pending
+                || self.is_stalled
                 || (!self.is_primary_late && is_ahead_of_master() == Some(true)))
     }
 

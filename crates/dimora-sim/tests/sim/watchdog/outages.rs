@@ -3,16 +3,14 @@
 use dimora_sim::{CrashKind, Fault};
 use dimora_types::{NodeId, View};
 
-use super::slow_clusters::{P3_TIMEOUT, start_steady_load};
+use super::slow_clusters::{P3_TIMEOUT, start_cluster_in_cooldown};
 use crate::support::*;
 
 /// Each period with a quorum is shorter than the time that a primary gets to start voting.
 #[test]
 fn dead_primary_is_replaced_in_the_cooldown_although_the_quorum_flaps() -> TestResult {
     for (outage_ms, quorum_ms) in [(1200, 3500), (3000, 3000)] {
-        let mut simulation = start_steady_load(4)?;
-        start_cooldown(&mut simulation)?;
-        simulation.run_for(from_s(3))?;
+        let mut simulation = start_cluster_in_cooldown(4)?;
         simulation.crash_node(simulation.get_master_primary(), CrashKind::PowerLoss);
         let crashed_at = simulation.now();
         while simulation.now() < crashed_at + P3_TIMEOUT {

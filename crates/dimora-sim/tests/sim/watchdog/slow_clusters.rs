@@ -21,6 +21,24 @@ pub fn start_steady_load(node_count: usize) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
+/// The master is in view 1.
+pub fn start_cluster_in_cooldown(node_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_steady_load(node_count)?;
+    start_cooldown(&mut simulation)?;
+    simulation.run_for(from_s(3))?;
+    assert_eq!(simulation.get_view(), View(1));
+    Ok(simulation)
+}
+
+/// The `members` vote only in the backups, and complain about every correct primary.
+pub fn hide_master_votes(simulation: &mut Simulation, members: Vec<NodeId>) {
+    let strategy = Strategy {
+        tactics: vec![Tactic::Accuse, Tactic::HideMasterVotes],
+        terms: Vec::new(),
+    };
+    simulation.start_fault(Fault::Coalition { members, strategy });
+}
+
 pub fn list_nodes(simulation: &Simulation) -> Vec<NodeId> {
     simulation.committee().nodes().collect()
 }
