@@ -1,7 +1,12 @@
 //! The open cases of `load/real_clients/`. `journal/send-window.md` has the causes.
 
+use dimora_sim::adversary::BehaviorSpec;
+use dimora_sim::adversary::coalition::{Strategy, Tactic};
+use dimora_sim::{Fault, Load, RealBanks, Simulation};
+use dimora_types::NodeId;
+
 use crate::load::real_clients::fixture::*;
-use crate::load::real_clients::outages::run_flapping_partition;
+use crate::load::real_clients::outages::{measure_return_of_banks, run_flapping_partition};
 use crate::load::real_clients::overload::{check_small_banks, run_overload};
 use crate::support::*;
 
@@ -54,4 +59,71 @@ fn flapping_partition_delays_no_bank_by_6_s() {
 #[should_panic(expected = "of the ordered requests are duplicates")]
 fn flapping_partition_orders_few_duplicates() {
     check_duplicates(&run_flapping_partition(Bottleneck::Execution, CAPACITY_PER_S / 15).unwrap());
+}
+
+/// Executing the backlog takes 2.7 s, and the busiest banks also wait for the others' new requests.
+#[test]
+#[should_panic(expected = "a returning bank waits")]
+fn banks_that_return_with_their_backlog_wait_under_3_s() {
+    let wait = measure_return_of_banks(CAPACITY_PER_S / 3).unwrap();
+    assert!(wait < from_s(3), "a returning bank waits {wait:?}");
+}
+
+/// The executors are the bottleneck, and banks do not retry. One more bank signs a hostile lane's requests.
+fn start_banks_without_retries() -> Simulation {
+    let mut config = build_config(1, Bottleneck::Execution);
+    config.bank_count += 1;
+    config.real_banks = config.real_banks.map(|banks| RealBanks {
+        retry_delay: None,
+        ..banks
+    });
+    start_banks(config).unwrap()
+}
+
+/// A request is admitted and acked whole. Each takes 270 ms to execute, and together they use half the capacity.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn large_requests_of_one_bank_spare_small_banks_on_slow_executors() {
+    let mut simulation = start_banks_without_retries();
+    simulation.start_load(Load {
+        payers: Some(2..=2),
+        size: 800..=800,
+        ..Load::new(2.0)
+    });
+    simulation.run_for(from_s(8)).unwrap();
+    check_small_banks(&simulation, from_s(1));
+}
+
+/// The executors are idle during the stall, so the successor's first block holds all that was offered in it.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s() {
+    let mut simulation = start_banks_without_retries();
+    start_cooldown(&mut simulation).unwrap();
+    start_zipf_load(&mut simulation, CAPACITY_PER_S * 4 / 5, 1);
+    simulation.run_for(from_s(3)).unwrap();
+    simulation.start_fault(Fault::Hostile {
+        node: simulation.get_master_primary(),
+        behavior: BehaviorSpec::Throttle { ratio: 0.0 },
+    });
+    simulation.run_for(from_s(9)).unwrap();
+    assert_eq!(list_rules(&simulation).len(), 2);
+    check_small_banks(&simulation, from_s(5));
+}
+
+/// The hostile lane keeps the least limit on acks, which is half of this capacity.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound() {
+    let mut simulation = start_banks_without_retries();
+    simulation.start_fault(Fault::Coalition {
+        members: vec![NodeId(3)],
+        strategy: Strategy {
+            tactics: vec![Tactic::FillLane],
+            terms: Vec::new(),
+        },
+    });
+    start_zipf_load(&mut simulation, CAPACITY_PER_S * 3 / 2, 1);
+    simulation.run_for(from_s(8)).unwrap();
+    check_small_banks(&simulation, from_ms(4200));
 }

@@ -52,7 +52,7 @@ pub fn run_flapping_partition(
 }
 
 /// Cuts off all banks for 8 s. Returns the longest wait, of which the outage is no part.
-fn measure_return_of_banks(transfers_per_s: u32) -> Result<Duration, Violation> {
+pub fn measure_return_of_banks(transfers_per_s: u32) -> Result<Duration, Violation> {
     let mut simulation = start_cluster(transfers_per_s)?;
     let outage = simulation.start_fault(Fault::BanksOffline);
     simulation.run_for(from_s(8))?;
