@@ -17,9 +17,8 @@ use dimora_types::{NodeId, Receipt};
 
 use crate::dispatcher::Dispatcher;
 use crate::monitor::{MissingReceipt, Overtaking};
-use crate::pending::{Holder, PendingRequest};
+use crate::pending::{Holder, LARGE_REQUEST_BYTES, PendingRequest};
 use crate::statistics::SlowNodeReport;
-use crate::uploads::LARGE_REQUEST_BYTES;
 
 const SAMPLE_COUNT: usize = 9;
 const MAX_LATE_FAILURE_COUNT: u32 = 3;

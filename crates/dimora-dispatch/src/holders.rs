@@ -7,9 +7,8 @@ use dimora_types::{ClientMessage, NodeId};
 use crate::dispatcher::Dispatcher;
 use crate::node_set::NodeSet;
 use crate::parked::ParkedCursor;
-use crate::pending::Holder;
+use crate::pending::{Holder, LARGE_REQUEST_BYTES};
 use crate::pings::Upload;
-use crate::uploads::LARGE_REQUEST_BYTES;
 
 /// How long a request waits for a send window to open, before it goes to further nodes. A hostile node
 /// can keep its window full without being late.

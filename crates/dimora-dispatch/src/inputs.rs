@@ -7,7 +7,7 @@ use dimora_types::{Digest, NodeId, Receipt, Refusal};
 use crate::dispatcher::Dispatcher;
 use crate::error::{DispatchError, NodeFailure, find_most_common};
 use crate::health::ConnectionState;
-use crate::uploads::LARGE_REQUEST_BYTES;
+use crate::pending::LARGE_REQUEST_BYTES;
 
 impl Dispatcher {
     pub fn handle_connected(&mut self, node: NodeId, now: Duration) {

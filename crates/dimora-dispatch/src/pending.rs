@@ -9,7 +9,9 @@ use smallvec::SmallVec;
 use crate::effect::CallId;
 use crate::node_set::NodeSet;
 use crate::retries::EarlierAttempt;
-use crate::uploads::LARGE_REQUEST_BYTES;
+
+/// A smaller request takes at most an eighth of a second at 1 Mbit/s.
+pub(crate) const LARGE_REQUEST_BYTES: usize = 16 << 10;
 
 /// A node that a request was sent to, and from which the dispatcher awaits its receipt.
 #[derive(Clone, Copy)]

@@ -18,8 +18,7 @@ use dimora_types::NodeId;
 use crate::dispatcher::Dispatcher;
 use crate::health::ConnectionState;
 use crate::node_set::NodeSet;
-use crate::pending::PendingRequest;
-use crate::uploads::LARGE_REQUEST_BYTES;
+use crate::pending::{LARGE_REQUEST_BYTES, PendingRequest};
 
 /// A rate counts once it has lasted for two windows. One burst is better sent in order.
 const WINDOW: Duration = Duration::from_millis(200);

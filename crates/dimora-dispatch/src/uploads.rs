@@ -11,11 +11,9 @@ use dimora_types::NodeId;
 
 use crate::dispatcher::Dispatcher;
 use crate::error::NodeFailure;
-use crate::pending::PendingRequest;
+use crate::pending::{LARGE_REQUEST_BYTES, PendingRequest};
 use crate::pings::Upload;
 
-/// A smaller request takes at most an eighth of a second at 1 Mbit/s.
-pub(crate) const LARGE_REQUEST_BYTES: usize = 16 << 10;
 /// For how long f+1 late uploads show a slow uplink.
 const SLOW_UPLINK_DURATION: Duration = Duration::from_secs(60);
 
