@@ -76,6 +76,9 @@ The final build, on 2 shared cores with 1,200 banks and 66,000/s offered, about 
 
 Under 0.2% of the ordered requests were duplicates in the last two. A ramp from 0 to 25,000/s in 3 s, with a Zipf exponent of 1.7, had no refusal and a longest wait of 383 ms. `half-used-uplink` was normal after 1.25 s.
 
+The files themselves, on the same cores at a load factor of 0.33, while the host was saturated and the generators 140 to 270 ms late: small banks waited 4.6 s in `half-more-single`, 6.6 s in `threefold-single` and 4.7 s in `spike`,
+any bank 9.5 s in `flapping-partition` with 1.3% duplicates, and 2.5 s in `banks-return`. `control-single` had passed just before. **The final build has not run on a quiet host.**
+
 ## What stands in the way
 
 - **Substitutes.** The window keeps certificates about 100 ms late, which is what calls substitute verifiers. An overload had 3.3 signature checks per settled request against 2.07, and the checks are half of the nodes' time. In the simulator the verifiers settle either 3,100 or 2,400 of 3,000/s at 1.5 times their capacity, and small changes flip that.
