@@ -28,6 +28,13 @@ impl Replica {
             &self.committer,
             &mut self.outbox,
         );
+        self.replacement.hand_over_if_slow(
+            &self.env,
+            &self.execution,
+            self.committer.durable_height(),
+            &mut self.agreement,
+            &mut self.outbox,
+        );
         let local = borrow_local_state!(self);
         (self.diagnosis).update_problems(local, &self.synchronizer, &mut self.outbox);
         self.needs_advance = true;

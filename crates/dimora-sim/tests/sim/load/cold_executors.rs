@@ -91,7 +91,6 @@ fn run_cold_cluster(
     Ok(simulation)
 }
 
-/// It hands over once it is 1,024 blocks behind, which takes longer than [`COLD_PERIOD`].
 #[test]
 fn cold_primary_hands_over_before_it_is_replaced() -> TestResult {
     let period = COLD_PERIOD.start..from_s(65);
@@ -101,13 +100,29 @@ fn cold_primary_hands_over_before_it_is_replaced() -> TestResult {
     Ok(())
 }
 
-/// At the steady rate of proposals the primary does not fall two windows behind within the period.
+/// It hands over once it has trailed by 12 blocks for a second, long before it would stop voting.
 #[test]
-fn cold_primary_that_still_votes_delays_no_bank() -> TestResult {
-    let simulation = run_cold_nodes(&[0], 10)?;
-    assert_eq!(list_rules(&simulation), []);
-    let wait = simulation.get_longest_wait();
-    assert!(wait < from_s(1), "{wait:?}");
+fn primary_that_cannot_execute_the_load_hands_over_within_seconds() -> TestResult {
+    for (percent, timeout) in [(10, from_s(2)), (75, from_s(3)), (95, from_s(8))] {
+        let period = COLD_PERIOD.start..COLD_PERIOD.start + timeout;
+        let simulation = run_cold_cluster(SimulationConfig::new(1, 4), &[0], percent, period)?;
+        assert_eq!(
+            list_rules(&simulation),
+            [Some(Rule::Handover)],
+            "{percent}%"
+        );
+        let wait = simulation.get_longest_wait();
+        assert!(wait < from_s(1), "{percent}%: {wait:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn primary_that_keeps_up_stays_and_so_does_one_beside_a_cold_follower() -> TestResult {
+    for (cold_index, percent) in [(0, 150), (2, 10)] {
+        let simulation = run_cold_nodes(&[cold_index], percent)?;
+        assert_eq!(list_rules(&simulation), [], "node {cold_index}");
+    }
     Ok(())
 }
 
