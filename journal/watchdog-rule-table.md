@@ -68,7 +68,8 @@ The misses are of the stall's limit of 500 ms: 502 ms in `replace-kill` and `rep
 was 5.2 s against 5 s. The stall follows the vote, so no rule has a part in it. The last is [the backlog's block](bugs/stall-behind-the-backlog.md). The first two were not traced.
 
 **A primary that cannot execute the load.** On separate machines at 405,000/s, a correct primary on a machine that lost cores was replaced under `lag`, a minute
-before it was far enough behind to hand over. It now hands over when its execution trails 2f+1 nodes by 12 blocks for a second. Its own lag was rejected as the signal:
+before it was far enough behind to hand over. It now hands over when its execution trails 2f+1 nodes by 12 blocks for a second. A first budget allowed nine such handovers in 10 minutes, which hostile lanes might have caused, so it is now one.
+Its own lag was rejected as the signal:
 a node that reads late also sees the backups late, and a pause of 1 s would end the view. A primary that proposes late while it executes in time is still replaced.
 
 **Starved nodes.** All nodes were paused, slowed or given slow syncs at random and independently, for up to 0.3 to 2.8 s at a time and 7 to 98% of the time.

@@ -1,15 +1,17 @@
 //! A correct primary hands the master over when its execution trails that of a quorum.
 //!
 //! Such a node lacks processor time or a warm cache. It soon proposes late, which delays every bank and gets
-//! it replaced. At most f nodes can trail 2f+1 others, so the role soon reaches one that does not.
+//! it replaced. Hostile lanes can supply the work that makes a node trail, so this ends no view within
+//! `COOLDOWN` of the previous one.
 
 use std::time::Duration;
 
 use dimora_types::Height;
+use dimora_watchdog::limits::COOLDOWN;
 
 use super::Replacement;
 use crate::agreement::Agreement;
-use crate::budget::Budget;
+
 use crate::environment::Environment;
 use crate::execution::Execution;
 use crate::outbox::Outbox;
@@ -19,21 +21,17 @@ use crate::timers::ConditionTimer;
 const TRAILING_BLOCK_COUNT: Height = 12;
 const TRAILING_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Where nodes trail in turn, views end for that at most this often on average, and f+1 in a row.
-const HANDOVER_INTERVAL: Duration = Duration::from_secs(120);
-
 #[derive(Debug, Default)]
 pub struct SlowExecution {
     timer: ConditionTimer<()>,
-    /// Every view counts against it, whoever led it and however it ended.
-    view_budget: Budget,
+    /// The uptime before which this node does not hand over.
+    earliest_handover_at: Duration,
 }
 
 impl SlowExecution {
     pub fn record_view(&mut self, env: &Environment) {
         self.timer.reset();
-        let burst = get_burst(env);
-        (self.view_budget).try_charge_cost(HANDOVER_INTERVAL, burst, env.uptime());
+        self.earliest_handover_at = env.uptime() + COOLDOWN;
     }
 
     /// Returns true if a primary that trails by `block_count` must hand over now.
@@ -41,12 +39,8 @@ impl SlowExecution {
         let is_trailing = block_count >= TRAILING_BLOCK_COUNT;
         (self.timer).update_subject((), |()| is_trailing, env.uptime());
         self.timer.get_elapsed(env.uptime()) >= TRAILING_TIMEOUT
-            && self.view_budget.has_room(get_burst(env), env.uptime())
+            && env.uptime() >= self.earliest_handover_at
     }
-}
-
-fn get_burst(env: &Environment) -> Duration {
-    HANDOVER_INTERVAL * env.committee.max_faulty() as u32
 }
 
 impl Replacement {
@@ -82,17 +76,17 @@ mod tests {
     use crate::testing::create_environment;
 
     #[test]
-    fn nodes_that_trail_in_turn_end_one_view_in_two_minutes() {
+    fn nodes_that_trail_in_turn_end_one_view_in_ten_minutes() {
         let mut env = create_environment(NodeId(0), 13);
         let mut slow_execution = SlowExecution::default();
         let mut handover_times_s = Vec::new();
-        for uptime_s in 0..300 {
+        for uptime_s in 0..1500 {
             env.now.uptime = Duration::from_secs(uptime_s);
             if slow_execution.poll_handover(&env, TRAILING_BLOCK_COUNT) {
                 handover_times_s.push(uptime_s);
                 slow_execution.record_view(&env);
             }
         }
-        assert_eq!(handover_times_s, [1, 3, 5, 7, 9, 122, 242]);
+        assert_eq!(handover_times_s, [1, 601, 1201]);
     }
 }
