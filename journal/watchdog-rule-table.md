@@ -65,7 +65,9 @@ a pause of the primary released the backups.
 | paused, cut off; killed | 1.8 s; 0.87 s |
 
 The misses are of the stall's limit of 500 ms: 502 ms in `replace-kill` and `replace-unvotable`, and up to 938 ms in `replace-four-silent`, whose longest wait
-was 5.2 s against 5 s. The stall follows the vote, so no rule has a part in it. The last is [the backlog's block](bugs/stall-behind-the-backlog.md). The first two were not traced.
+was 5.2 s against 5 s. The stall follows the vote, so no rule has a part in it. The last is [the backlog's block](bugs/stall-behind-the-backlog.md). The first two were not traced; the simulated stall is unchanged.
+Seven further `keep-*` files ran at a twentieth of their load on five cores of a host with a load average of 264. None replaced a primary, but `keep-framing-bad-link`,
+`keep-delayed-successors` and `keep-censoring-entry` missed their limits on the wait, with generators 42 to 730 ms late. `keep-mixed-trouble` and `keep-one-hour` did not run.
 
 **A primary that cannot execute the load.** On separate machines at 405,000/s, a correct primary on a machine that lost cores was replaced under `lag`, a minute
 before it was far enough behind to hand over. It now hands over when its execution trails 2f+1 nodes by 12 blocks for a second. A first budget allowed nine such handovers in 10 minutes, which hostile lanes might have caused, so it is now one.
