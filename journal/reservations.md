@@ -41,3 +41,9 @@ A checkpoint still writes every reservation, twice. So each 200,000 of them leng
 ## What stands in the way
 
 A two-phase transfer takes 650 bytes of disk, against 180 for a single immediate one. The two entries that end it are stored whole, 220 bytes, because their block does not hold the transfer. A pointer to the reservation's block would break when that block is pruned first.
+
+## Memory while reservations come and go
+
+The figure above is of reservations that stay open. With a million open while each is accepted 200 blocks later, the storage benchmark peaked at 1,168 MiB, against 450 with 75,000 open.
+The checkpoint's interval is then six times as long, and the history's whole entries and the outcomes waited for it. Both are now written once per base interval, which lowered the peak to 903 MiB (one run each).
+The rest was not traced. The unwritten pages of the id log, and the chunks that a snapshot keeps while the list changes, still grow with the interval.

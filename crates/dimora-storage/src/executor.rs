@@ -49,6 +49,9 @@ pub struct Executor {
     checkpoint_height: Height,
     transfers_since_checkpoint: u64,
     running_checkpoint: Option<JobHandle<FlushedLogs>>,
+    /// The value of `transfers_since_checkpoint` when the history and the outcomes were last written.
+    flushed_transfer_count: u64,
+    running_flush: Option<JobHandle<()>>,
     checkpoint_worker: Worker,
     has_failed: bool,
 }
@@ -68,6 +71,8 @@ impl Executor {
             waits_for_pages: false,
             transfers_since_checkpoint: 0,
             running_checkpoint: None,
+            flushed_transfer_count: 0,
+            running_flush: None,
             checkpoint_worker: Worker::start("storage-flush", source.options.uses_threads)?,
             source,
             has_failed: false,
@@ -316,9 +321,39 @@ impl Executor {
             None => 1,
         };
         if is_requested || self.count_checkpoint_intervals() >= required_count {
-            self.start_checkpoint()?;
+            return self.start_checkpoint();
+        }
+        self.flush_results()
+    }
+
+    /// Writes the history and the outcomes once per base interval, so that their memory does not grow with
+    /// the longer intervals of many pending transfers. Both may be ahead of the checkpoint.
+    fn flush_results(&mut self) -> Result<()> {
+        if let Some(handle) = &self.running_flush
+            && let Some(result) = handle.poll_result().transpose()
+        {
+            self.running_flush = None;
+            result?;
+        }
+        let new_count =
+            (self.transfers_since_checkpoint).saturating_sub(self.flushed_transfer_count);
+        if new_count >= self.source.options.checkpoint_transfer_count.max(1)
+            && self.running_checkpoint.is_none()
+            && self.running_flush.is_none()
+        {
+            self.flushed_transfer_count = self.transfers_since_checkpoint;
+            let (shared, outcomes) = (self.state.shared.clone(), self.outcomes.clone());
+            self.running_flush = Some(self.checkpoint_worker.submit(move || {
+                outcomes.map_or(Ok(()), |outcomes| outcomes.save_records())?;
+                shared.write_history_checkpoint()
+            }));
         }
         Ok(())
+    }
+
+    fn wait_for_flush(&mut self) -> Result<()> {
+        self.flushed_transfer_count = 0;
+        (self.running_flush.take()).map_or(Ok(()), |handle| handle.wait_for_result())
     }
 
     /// Returns the number of whole intervals since the last checkpoint began.
@@ -349,6 +384,7 @@ impl Executor {
     }
 
     fn wait_for_checkpoint(&mut self) -> Result<()> {
+        (self.wait_for_flush()).inspect_err(|_| self.has_failed = true)?;
         if let Some(handle) = self.running_checkpoint.take() {
             let flushed = handle
                 .wait_for_result()
@@ -364,6 +400,7 @@ impl Executor {
         self.ledger().seal_blocks();
         self.state.ids.stop_merges();
         // The state is read from the directory next, so damage that the job has met does not matter.
+        tolerate_damage(self.wait_for_flush())?;
         if let Some(handle) = self.running_checkpoint.take() {
             tolerate_damage(handle.wait_for_result())?;
         }

@@ -30,6 +30,7 @@ mod page_repair;
 mod permanent_log;
 mod pruned_rebuild;
 mod request_index;
+mod reservations;
 mod restore;
 mod script;
 mod snapshot_fetch;
