@@ -34,3 +34,5 @@ A slow peer now costs 2 s and one response per ten minutes. A pruning node's reb
 
 The node waited 20 s for a generation that f+1 peers lacked, and fetched no block meanwhile. It now asks for a later snapshot as soon as every peer has lacked it or is silent. If a hostile peer
 prolongs that by a slow download, the 20 s remain, but a node with blocks fetches further ones during them. The newest generation is exempt, since peers write it only with their next checkpoint.
+
+Seed 602421 has an id window of seconds, so every snapshot expired, and its empty node never fetched a block. The second expiry now ends the attempt, and the node fetches blocks for 10 s.

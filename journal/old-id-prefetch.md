@@ -18,3 +18,14 @@ therefore costs time only.
 The thread looks up 128 keys per turn and then pauses as long, so that a hostile peer gets at most half of one thread and a short queue on the device. Such a peer can still order old requests
 in its own lane, as before.
 
+**Measurement.** `large/old-ids-large-requests.toml` with 60 million ids, 1,000 single transfers/s and 16,000 offered ids/s in requests of 8,000, on four shared cores and one virtual disk.
+The builds alternated. The generator's lateness was 2.4 to 4.0 ms at p99.
+
+| | other banks' longest wait, ms | their p99, ms | old ids answered |
+|---|---|---|---|
+| before | 1,651, 1,582, 1,051 | 1,190, 1,311, 861 | 32,050, 40,050, 32,043 |
+| after | 203, 317, 333 | 78, 123, 109 | 56,035, 40,053, 40,054 |
+
+Six earlier runs at ten times the load showed nothing: other work took the cores, the generator was up to 2.3 s late, and both builds waited 1.6 to 29 s.
+
+**Left.** Only transfers start a prefetch. Resolutions and queries of old ids have the general limits.

@@ -48,6 +48,8 @@ pub struct SnapshotFetcher {
     retry_at: Duration,
     /// The peers' height when they last lacked pages of a snapshot. They may still offer that snapshot.
     expired_below_height: Height,
+    /// Set if a snapshot of the current attempt has expired.
+    has_expired: bool,
     /// While files of an unfinished attempt may exist, the log's height at its end.
     leftover_height: Option<Height>,
 }
@@ -68,6 +70,7 @@ impl SnapshotFetcher {
             progressed_at: Duration::ZERO,
             retry_at: Duration::ZERO,
             expired_below_height: 0,
+            has_expired: false,
             leftover_height: Some(reader.get_last_height()),
             reader,
         }
@@ -188,8 +191,13 @@ impl SnapshotFetcher {
                 if let Some(report) = self.trigger.get_report(now) {
                     self.expired_below_height = report.target_height;
                 }
-                self.phase = Phase::Ledger(LedgerFetch::default());
-                self.progressed_at = now;
+                // If every snapshot expires before its end, only blocks bring the node up to date.
+                if std::mem::replace(&mut self.has_expired, true) {
+                    self.end_attempt(now);
+                } else {
+                    self.phase = Phase::Ledger(LedgerFetch::default());
+                    self.progressed_at = now;
+                }
             }
             Phase::Pages(_, fetch) => {
                 if fetch.check_next_generation()? {
@@ -271,6 +279,7 @@ impl SnapshotFetcher {
     /// The proved generations stay for the next attempt.
     fn end_attempt(&mut self, now: Duration) {
         self.phase = Phase::Idle;
+        self.has_expired = false;
         self.retry_at = now + RETRY_DELAY;
         self.leftover_height = Some(self.reader.get_last_height());
     }

@@ -592,6 +592,24 @@ fn expired_snapshot_is_replaced_once_every_peer_lacks_a_page_or_is_silent() {
 }
 
 #[test]
+fn empty_node_fetches_blocks_if_one_snapshot_after_the_other_expires() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    let mut peers = Peers::start(&script, 40);
+    let mut fetcher = SnapshotFetcher::new(script.open_store(&disk).unwrap().reader, NODE, 0);
+    let drop_pages = |_, mut response| {
+        if let StateResponse::Pages { pages, .. } = &mut response {
+            pages.0.clear();
+        }
+        Some(response)
+    };
+    let is_catching_up = (0..15).any(|_| {
+        peers.serve_fetcher(&mut fetcher, 1, &drop_pages).unwrap();
+        !fetcher.should_pause_catch_up(peers.now)
+    });
+    assert!(is_catching_up);
+}
+
+#[test]
 fn power_loss_at_any_step_of_the_fetch_or_the_installation_loses_nothing() {
     let script = create_script();
     let mut peers = Peers::start(&script, 40);
