@@ -26,7 +26,16 @@ With the slow syncs nothing is refused any more. Those waits are of small banks 
 A lane keeps the room for **the rate by which the busiest lane exceeds the (f+1)-th busiest**. So the delay grows until the limit on acks falls. Among equally busy lanes that rate is near 0, and an
 ordinary overload is handled as before. A lane's own queue still ends at the window's greatest target, in case its uplink is the cause.
 
+A lane that has lacked credit in the last second has no protected rate, since it has its share. Without that rule, a hostile lane beside an overload of the executors made small banks wait 3.4 s
+instead of 1.6 s after the first 3 s (simulated, one seed). The rule came after the runs below.
+
+On the quiet host `keep-full-lanes` then waited 2.6, 4.0 and 3.7 s, with the generator at most 10 ms late. That build also has [the client's send window](send-window.md). The longest waits still come late in the
+attack, when the rate of all lanes falls for the reason that was not traced; the runs did not include a control.
+
 Not kept:
+
+- **Acking no faster than the executor's speed while half a second of work is outstanding.** A stall of the master at 1.5 times the capacity then cost small banks 7.3 s instead of 8.9 s. But they
+  waited 2.4 s instead of 1.6 s beside a hostile lane, and a slow master's cluster settled 4% less.
 
 - **A floor of half the busiest lane.** It would also hold in an ordinary overload, and on a node with a slow uplink. Not run.
 - **A slow start per lane,** to twice its recent rate. It fixed the resending banks too (at most 3.3 s), but a bulk file would need 2 s to reach the ceiling.
@@ -40,6 +49,8 @@ Not kept:
 
 The larger figure was room for a step of the load. Now the limit doubles every 250 ms while it binds more than f lanes, since one of those is correct. A simulated step from nothing to 1,500,000 batched
 transfers/s on 4 nodes has a longest wait of 0.81 s against 0.77 s, and 1.0 s against 0.77 s with 45% from one bank. Both carry the load from the second half-second on.
+
+`capacity-batched`, shortened to 10 s, settled all of 1,500,000/s on real processes, with a p99 of 453 ms and 1.7 s at most, in the step (one run).
 
 A multiple of a correct lane has to stay, since nothing tells a hostile lane from a correct one of the same rate.
 
@@ -61,3 +72,5 @@ Simulated with the production client: no quorum for 3 s in every 6, twice, at a 
 
 The older simulations missed it, because their lanes stay below the least limit. Stale messages and redials were not the cause: through the testbed's relay, receipts resume 0.3 to 0.5 s after a partition.
 [Real packets](tcp-back-off.md) add more.
+
+On the quiet host, together with the client's send window, `flapping-partition` waited 4.97 s and `banks-return` 2.50 s (one run each), against 10.7 and 3.01 s.

@@ -38,6 +38,10 @@ const BUDGET_BYTES_PER_OPERATION: usize = 128;
 /// that is 16,384, a third more than the busiest lane's peak.
 const BUDGET_BYTES_PER_MIN_RATE: usize = 768;
 
+/// The own lane has no protected rate for this long after it has lacked credit. It then has its share
+/// already, and a larger window would only make its small banks wait behind the others' backlog.
+const PACED_DURATION: Duration = Duration::from_secs(1);
+
 /// A bucket holds what the executor takes in this time.
 const BURST_DURATION: Duration = Duration::from_millis(50);
 
@@ -57,6 +61,7 @@ pub struct AckPacer {
     pub executor: ExecutorRate,
     lane_rate: LaneRate,
     protected_rate: f64,
+    own_lane_paced_until: Duration,
     /// The uptime at which this node last lacked a quorum.
     outage_ended_at: Duration,
     updated_at: Duration,
@@ -69,6 +74,7 @@ impl AckPacer {
             executor: ExecutorRate::new(min_rate / 2.0, min_rate * MAX_LIMIT_MULTIPLE),
             lane_rate: LaneRate::new(min_rate / config.lane_budget_multiple as f64),
             protected_rate: 0.0,
+            own_lane_paced_until: Duration::ZERO,
             outage_ended_at: Duration::ZERO,
             updated_at: Duration::ZERO,
         }
@@ -115,7 +121,13 @@ impl AckPacer {
             self.lane_rate.record_outage(uptime);
         }
         self.lane_rate.cap_limit(total_rate);
-        self.protected_rate = compute_protected_rate(&accounts, env.node.index());
+        if !accounts[env.node.index()].has_credit() {
+            self.own_lane_paced_until = uptime + PACED_DURATION;
+        }
+        self.protected_rate = match uptime < self.own_lane_paced_until {
+            true => 0.0,
+            false => compute_protected_rate(&accounts, env.node.index()),
+        };
         self.refill_accounts(&mut accounts, total_rate, uptime);
     }
 

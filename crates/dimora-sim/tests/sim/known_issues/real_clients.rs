@@ -111,10 +111,8 @@ fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5
     check_small_banks(&simulation, from_s(5));
 }
 
-/// The hostile lane keeps the least limit on acks, which is half of this capacity.
-#[test]
-#[should_panic(expected = "a small bank waits")]
-fn hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound() {
+/// One node fills its lane, while the banks offer one and a half times the capacity for 8 s.
+fn run_overload_beside_a_hostile_lane() -> Simulation {
     let mut simulation = start_banks_without_retries();
     simulation.start_fault(Fault::Coalition {
         members: vec![NodeId(3)],
@@ -125,5 +123,27 @@ fn hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound() {
     });
     start_zipf_load(&mut simulation, CAPACITY_PER_S * 3 / 2, 1);
     simulation.run_for(from_s(8)).unwrap();
+    simulation
+}
+
+/// The hostile lane keeps the least limit on acks, which is half of this capacity.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound() {
+    let simulation = run_overload_beside_a_hostile_lane();
     check_small_banks(&simulation, from_ms(4200));
+}
+
+/// The part of that case which holds: a lane that has its share gets no protected rate.
+#[test]
+fn hostile_lane_beside_an_overload_delays_no_small_bank_by_2_s_after_its_onset() {
+    let simulation = run_overload_beside_a_hostile_lane();
+    let start = simulation.now() - from_s(5);
+    let completions = simulation.record().completions.iter();
+    let small = completions.filter(|it| it.bank.is_some_and(|bank| SMALL_BANKS.contains(&bank.0)));
+    let waits = small
+        .filter(|it| it.submitted_at > start)
+        .map(|it| it.wait());
+    let wait = waits.max().unwrap();
+    assert!(wait < from_s(2), "{wait:?}");
 }
