@@ -116,3 +116,20 @@ fn colluding_entry_nodes_delay_a_bank_at_most_1500_ms() {
         "colluding entry nodes delay a bank by {wait_ms} ms"
     );
 }
+
+/// The wait grows with the rate of a lasting load, to 3.3 s at 4,000 requests/s.
+#[test]
+#[should_panic(expected = "colluding entry nodes delay a lasting load by")]
+fn colluding_entry_nodes_delay_a_lasting_load_no_more_than_a_burst() {
+    let mut model = create_default_model();
+    model.run(3000, 30);
+    model.run(1000, 1000);
+    model.modes[..4].fill(Mode::OrderingSamples);
+    model.run(3000, 3000);
+    model.run(3000, 0);
+    let wait = model.get_longest_wait();
+    assert!(
+        wait <= Duration::from_secs(2),
+        "colluding entry nodes delay a lasting load by {wait:?}"
+    );
+}
