@@ -29,7 +29,7 @@ pub struct Command {
     /// Start after the entry with this sequence number
     #[arg(long, value_name = "SEQUENCE", default_value_t = 0)]
     after: u64,
-    /// Start after the `cursor` of an earlier JSON page, or of a credit. Unlike --after, it is refused
+    /// Start after the `cursor` of an earlier page, or of a credit. Unlike --after, it is refused
     /// in another history of the account
     #[arg(long)]
     cursor: Option<Cursor>,
@@ -131,9 +131,10 @@ fn print_page(page: &StatementPage, output: Output) -> Result<()> {
     if page.is_period_open {
         print_line("The period has not ended, so it may get more entries.")?;
     }
-    page.next_after.map_or(Ok(()), |after| {
-        print_line(format_args!("More follows: --after {after}"))
-    })
+    if page.next_after.is_some() {
+        print_line(format_args!("More follows: --cursor {}", page.cursor))?;
+    }
+    Ok(())
 }
 
 pub fn format_entry(entry: &Entry) -> String {

@@ -72,6 +72,24 @@ fn bare_sequence_number_after_the_base_is_refused() {
 }
 
 #[test]
+fn text_statement_names_a_continuation_that_works_after_a_resumption() {
+    let cluster = Fixture::start_cluster(4);
+    send_transfer(&cluster, 1);
+    create_backup(&cluster);
+    remove_directories(&cluster, &DATA_DIRECTORIES);
+    (cluster.run("local resume --dir . --backup backup")).expect_code(0);
+    for number in [2, 3] {
+        send_transfer(&cluster, number);
+    }
+
+    let command = "account statement --limit 2 --key banks/bank-2.key --cluster cluster.toml";
+    let page = cluster.run(command).expect_code(0).stdout;
+    let (_, selection) = page.split_once("More follows: ").unwrap();
+    let next_page = read_statement(&cluster, selection.trim());
+    assert_eq!(get_first_amount(next_page), "3.00");
+}
+
+#[test]
 fn bare_sequence_number_stays_valid_after_a_resumption_that_is_proved_complete() {
     let cluster = Fixture::start_cluster(4);
     send_transfer(&cluster, 1);
