@@ -12,6 +12,9 @@ const MAX_INTERVAL: Duration = Duration::from_millis(16);
 /// A latency up to this multiple of the connection's least is no sign of congestion.
 const CALM_LATENCY_FACTOR: f64 = 1.5;
 
+/// A connection that was opened during an overload has seen no calm latency, so this one counts at most.
+const MAX_CALM_LATENCY: Duration = Duration::from_millis(250);
+
 /// The interval is this fraction of the latency beyond that, so it cannot sustain itself.
 const EXCESS_LATENCY_DIVISOR: u32 = 6;
 
@@ -30,7 +33,7 @@ impl WriteInterval {
         if latency.is_zero() {
             return;
         }
-        let min_latency = self.min_latency.map_or(latency, |it| it.min(latency));
+        let min_latency = self.min_latency.unwrap_or(MAX_CALM_LATENCY).min(latency);
         self.min_latency = Some(min_latency);
         self.excess_latency = latency.saturating_sub(min_latency.mul_f64(CALM_LATENCY_FACTOR));
     }
@@ -52,9 +55,15 @@ mod tests {
     #[test]
     fn interval_grows_only_with_the_latency_beyond_the_usual_one() {
         let mut interval = WriteInterval::default();
-        for (latency_ms, expected_ms) in
-            [(900, 1), (200, 1), (300, 1), (348, 8), (900, 16), (210, 1)]
-        {
+        for (latency_ms, expected_ms) in [
+            (375, 1),
+            (900, 16),
+            (200, 1),
+            (300, 1),
+            (348, 8),
+            (900, 16),
+            (210, 1),
+        ] {
             interval.record_latency(Duration::from_millis(latency_ms));
             let actual = interval.compute_interval(1, Duration::from_millis(1));
             assert_eq!(actual.as_millis(), expected_ms, "at {latency_ms} ms");

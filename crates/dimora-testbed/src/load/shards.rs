@@ -15,8 +15,8 @@ use crate::scenario::{Action, Scenario, Traffic};
 /// Either of these rates is one unit of load.
 const UNIT_REQUESTS_PER_S: f64 = 20_000.0;
 const UNIT_TRANSFERS_PER_S: f64 = 250_000.0;
-/// Without a thread that signs, and without links to relay, a request takes half of the time.
-const UNIT_PRESIGNED_REQUESTS_PER_S: f64 = 40_000.0;
+/// For a generator without a thread that signs and without links to relay. Small banks set this rate.
+const UNIT_PRESIGNED_REQUESTS_PER_S: f64 = 25_000.0;
 /// The payer's generator also sends the decision on a two-phase transfer, and signs it on its event loop.
 const UNIT_DECISIONS_PER_S: f64 = 12_000.0;
 /// After a fault or a stall of the host, the banks resend and collect a backlog of receipts, which
