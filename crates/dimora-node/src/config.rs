@@ -51,11 +51,11 @@ pub struct NodeConfig {
     pub link_thread_count: NonZeroUsize,
     /// Only one of the threads runs unless there is a backlog.
     pub verifier_thread_count: NonZeroUsize,
-    /// The least time between two rounds of signature checks, which is halved once 256 wait. Larger
+    /// The least time between two rounds of signature checks, which is halved once 128 wait. Larger
     /// rounds cost less per signature.
     pub verify_interval: Duration,
-    /// The least time between two polls of the control connections. The end of a group commit or of an
-    /// execution, a large batch and a large round of signature checks wake the core's thread at once.
+    /// The least time between two polls of the control connections under a light load. The end of a group
+    /// commit or of an execution, a large batch and a large round of signature checks wake the core at once.
     pub core_wake_interval: Duration,
     /// The least time between two wake-ups of a `links` thread. Those that serve the banks wait twice as
     /// long, times their number up to 4.

@@ -3,11 +3,12 @@
 //! | thread | work |
 //! |---|---|
 //! | `accept` | TLS handshakes, block serving, the HTTP endpoints |
-//! | `banks`, several | client connections, receipts, outgoing bulk connections |
+//! | `banks`, several | client connections and receipts |
 //! | `verify`, several | batched checks of the banks' signatures |
-//! | `core` | the core, incoming peer connections, outgoing control connections |
+//! | `core` | the core, and the peers' control connections |
+//! | `links`, several | the peers' bulk connections |
 //! | `commit` | group commits, and the votes that wait for them |
-//! | `execute` | the ledger and its indexes |
+//! | `prepare`, `execute`, `seal` | the ledger and its indexes |
 //! | `maintain` | archiving, pruning, the scrub and its repairs |
 //!
 //! A transfer passes through `banks::session`, `banks::shards`, `pipeline::verifier`,

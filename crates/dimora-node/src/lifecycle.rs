@@ -54,15 +54,25 @@ impl Threads {
         Ok(())
     }
 
-    /// Runs `main_task` on a new single-threaded runtime until it returns or the node stops. The
-    /// runtime's other tasks are then dropped, which closes their sockets.
-    ///
-    /// The thread polls its sockets at most once per `wake_interval` unless it has work left or is unparked.
-    /// A wake-up costs more than a small message does, so under load one should serve several.
+    /// Calls [`Self::spawn_paced_runtime`] with a constant interval.
     pub fn spawn_runtime(
         &mut self,
         name: &'static str,
         wake_interval: Duration,
+        main_task: impl Future<Output = Result<(), NodeError>> + Send + 'static,
+    ) -> Result<Handle, NodeError> {
+        self.spawn_paced_runtime(name, move || wake_interval, main_task)
+    }
+
+    /// Runs `main_task` on a new single-threaded runtime until it returns or the node stops. The
+    /// runtime's other tasks are then dropped, which closes their sockets.
+    ///
+    /// The thread polls its sockets at most once per `get_wake_interval()` unless it has work left or is
+    /// unparked. A wake-up costs more than a small message does, so under load one should serve several.
+    pub fn spawn_paced_runtime(
+        &mut self,
+        name: &'static str,
+        get_wake_interval: impl Fn() -> Duration + Send + Sync + 'static,
         main_task: impl Future<Output = Result<(), NodeError>> + Send + 'static,
     ) -> Result<Handle, NodeError> {
         let next_wake_at = Mutex::new(Instant::now());
@@ -77,7 +87,7 @@ impl Threads {
                 if let Some(pause) = next_wake_at.checked_duration_since(Instant::now()) {
                     thread::park_timeout(pause);
                 }
-                *next_wake_at = Instant::now() + wake_interval;
+                *next_wake_at = Instant::now() + get_wake_interval();
             })
             .thread_name("read")
             .build();

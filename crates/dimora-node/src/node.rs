@@ -29,7 +29,8 @@ use crate::maintenance::{
 use crate::monitor::{self, metrics::Metrics};
 use crate::peers::{BlockServer, InboundLinks, LinkThreads, OutboundLinks};
 use crate::pipeline::{
-    Clock, Driver, Inspector, VerificationQueue, Verifier, spawn_committer, spawn_executor,
+    Clock, Driver, Inspector, PollInterval, VerificationQueue, Verifier, spawn_committer,
+    spawn_executor,
 };
 use crate::updates::{KnownUpdates, UpdateService, load_updates};
 
@@ -189,7 +190,9 @@ impl Node {
             hooks.response_filter,
         );
         let inbound = InboundLinks::new(&context, &outbound);
+        let poll_interval = Arc::new(PollInterval::new(config.core_wake_interval));
         let driver = Driver {
+            poll_interval: poll_interval.clone(),
             context: context.clone(),
             core,
             clock,
@@ -207,8 +210,11 @@ impl Node {
             receipts: ReceiptDispatcher::spawn(&shards, &context.metrics.limits),
             shards: shards.clone(),
         };
-        let core_runtime =
-            threads.spawn_runtime("core", config.core_wake_interval, driver.run(inbox))?;
+        let core_runtime = threads.spawn_paced_runtime(
+            "core",
+            move || poll_interval.compute_duration(),
+            driver.run(inbox),
+        )?;
         let link_threads = LinkThreads::spawn(&mut threads, &config, core_runtime)?;
 
         spawn_maintenance(

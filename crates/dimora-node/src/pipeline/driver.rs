@@ -10,7 +10,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::committer::Committer;
 use super::preparation::BlockQueue;
-use super::{Clock, CoreEvent, Verifier};
+use super::{Clock, CoreEvent, PollInterval, Verifier};
 use crate::banks::{ReceiptDispatcher, Shards};
 use crate::context::Context;
 use crate::error::NodeError;
@@ -26,6 +26,7 @@ pub struct Driver {
     pub context: Arc<Context>,
     pub core: Box<dyn Core>,
     pub clock: Clock,
+    pub poll_interval: Arc<PollInterval>,
     pub inbound: InboundLinks,
     pub outbound: Arc<OutboundLinks>,
     pub verifier: Verifier,
@@ -129,7 +130,10 @@ impl Driver {
                     self.committer.persist(writes, then_send);
                 }
                 Effect::VerifyBatch(batch) => self.verifier.queue().push_batch(batch),
-                Effect::Execute(block) => self.executor.push(block),
+                Effect::Execute(block) => {
+                    self.poll_interval.record_block(block.transfer_count());
+                    self.executor.push(block);
+                }
                 Effect::Certified(certificate) => self.receipts.record_certificate(certificate),
                 Effect::ServeBlocks {
                     peer,

@@ -4,6 +4,7 @@ mod committer;
 mod driver;
 mod executor;
 mod inspector;
+mod poll_interval;
 mod preparation;
 mod simd_verifier;
 mod verification_jobs;
@@ -20,6 +21,7 @@ pub use committer::spawn_committer;
 pub use driver::Driver;
 pub use executor::spawn_executor;
 pub use inspector::Inspector;
+pub use poll_interval::PollInterval;
 pub use verification_queue::VerificationQueue;
 pub use verifier::Verifier;
 

@@ -17,6 +17,9 @@ use dimora_types::SignedBatch;
 /// The signatures that one queue contributes to a round at a time, rounded up to whole batches.
 pub const SHARE_SIGNATURE_COUNT: usize = 256;
 
+/// A round of this size has amortized its wake-up and its fixed arithmetic, so it waits half the interval.
+const MEDIUM_ROUND_SIGNATURE_COUNT: usize = 128;
+
 /// The cost per signature falls little beyond this size, so a round this large starts at once.
 const FULL_ROUND_SIGNATURE_COUNT: usize = 1024;
 
@@ -33,7 +36,7 @@ pub struct Jobs {
     lanes: Vec<VecDeque<Arc<SignedBatch>>>,
     submissions: VecDeque<(Submission, Instant)>,
     signature_count: usize,
-    /// The least time between the starts of two small rounds. It is halved for a share of signatures.
+    /// The least time between the starts of two small rounds.
     round_interval: Duration,
     last_round_at: Instant,
     running_round_count: usize,
@@ -66,13 +69,14 @@ impl Jobs {
     pub fn get_deadline(&self) -> Option<Instant> {
         let delay = if self.signature_count >= FULL_ROUND_SIGNATURE_COUNT {
             Duration::ZERO
-        } else if self.signature_count >= SHARE_SIGNATURE_COUNT {
-            match self.running_round_count {
-                0 => self.round_interval / 2,
-                _ => MAX_BACKLOG_DELAY,
-            }
+        } else if self.signature_count >= MEDIUM_ROUND_SIGNATURE_COUNT
+            && self.running_round_count == 0
+        {
+            self.round_interval / 2
         } else if self.signature_count > 0 && self.running_round_count == 0 {
             self.round_interval
+        } else if self.signature_count >= SHARE_SIGNATURE_COUNT {
+            MAX_BACKLOG_DELAY
         } else {
             return None;
         };
@@ -185,10 +189,10 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn share_of_signatures_halves_the_interval() {
+    fn medium_round_halves_the_interval() {
         let start = Instant::now();
         let mut jobs = Jobs::new(4, INTERVAL, start);
-        let deadlines = [255, 1].map(|request_count| {
+        let deadlines = [127, 1].map(|request_count| {
             jobs.push_batch(create_batch(1, request_count));
             jobs.get_deadline()
         });
