@@ -54,3 +54,8 @@ withheld 210 s of processor time during that run, and the returning node wrote o
 and the data in memory, the longest wait was 325 ms, as before the return. So the links are not the cause. The next run should keep the data in memory, or use separate machines.
 
 A node still votes from 1,024 blocks behind, which is 20 s at this pace. It counts towards the margin in `status` then, although it acks nothing until it has executed them.
+
+## A second run
+
+With the same catch-up and the four nodes on one disk, shortened to 100 s, the longest wait was 498 ms, and the generator's lateness 1.4 ms at p99. The host withheld 47 s of processor time instead of 210.
+So the 6.0 s did not recur, and their cause remains unknown. `time-ordered-ids.md` shows that this kind of disk slows down after sustained writes. A returning node no longer votes from 1,024 blocks behind (`bugs/votes-while-behind.md`).

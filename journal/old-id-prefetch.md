@@ -29,3 +29,5 @@ The builds alternated. The generator's lateness was 2.4 to 4.0 ms at p99.
 Six earlier runs at ten times the load showed nothing: other work took the cores, the generator was up to 2.3 s late, and both builds waited 1.6 to 29 s.
 
 **Left.** Only transfers start a prefetch. Resolutions and queries of old ids have the general limits.
+
+On a quiet 32-core host with 200 million ids, at the scenario's own rates, the longest wait was 402 ms in one run, where it had been 4.97 s.

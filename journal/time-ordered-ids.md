@@ -76,3 +76,22 @@ The model's test with threads once failed with `UncertifiedBackup(80)`. The inje
 That backup was never restored, and is no longer made.
 
 **Left.** A damaged run rebuilds the whole index of its log, which would read 2 TB at the target. Each 16-byte entry could be 10 with deltas.
+
+## The stall after a preload
+
+4 nodes on one quiet 32-core host, offered 2.2 million transfers/s in requests of 100 for 12 s. The figures are millions saved per second from the third second on, one per run. The generator's lateness was 3 to 10 ms at p99.
+
+| ids | files | empty | 500 million |
+|---|---|---|---|
+| time-ordered | disk, right after the preload | 1.38, 1.46 | 0.71, 0.73 |
+| time-ordered | disk, 45 s after the preload, cache evicted | | **2.03** |
+| time-ordered | memory, right after the preload | 1.76, 2.15, 2.23 | 1.56, 1.54, 1.74 |
+| random | memory, right after the preload | 2.01, 1.70 | 1.62, 1.37: 80 and 81% |
+
+**The stall is the virtual disk's.** Right after the preload it wrote 400 MB/s, and a probe's sync took up to 300 ms. After 45 s the same ledger wrote 1,200 to 1,500 MB/s with syncs under 25 ms.
+The scenarios now wait that long. The proposed control, 28 GB of zeros before an empty ledger's run, gave 1.96 million/s and pointed the wrong way.
+
+The target of 95% is still not shown. The 2.03 million exceed both empty runs on the disk, but are 91 to 94% of the best two in memory. In memory the preloaded runs had 71 to 89%, with `execute` as busy as
+in the empty ones, and the host withheld up to 50 s of processor time in those calls. That loss is not traced; those runs had no pause.
+
+On separate machines one run with these ids had a higher p99 than one with random ids. The storage benchmark does not show it: in blocks of 9,000 single transfers they take 1.71 µs against 1.78, and the slowest block 42 ms against 49.
