@@ -56,7 +56,7 @@ Longer intervals of the protocol, in single runs of 8 s on a host of 32 processo
 ## A heavy load must not wait longer
 
 At first the pause stayed at 3 ms, and a batch of 32 KiB or a round of 256 signatures ended it. At 250,000/s on the reference network the core woke as often as before, but in bursts,
-and p50 rose from 199 to 206 ms in one pair of runs. So the pause also falls with the size of the last block, to the former 1.5 ms at 4,096 transfers, and 128 signatures wait the former 3 ms.
+and p50 rose from 199 to 206 ms in one pair of runs. So the pause also falls with the size of the last block, to the former 1.5 ms at 4,096 transfers, and 128 signatures wait the former 3 ms. One further run then had 200 ms.
 
 A block of 1,024 transfers is now prepared while it is being synced. That can save the 0.35 µs per transfer of that stage, or 2 ms at 250,000/s. A busy host could not resolve it:
 seven pairs of 4 nodes at 200,000/s in requests of 100 differed by -11, -3, -2, -1, +1, +15 and +65 ms, the last two with a later generator.
@@ -70,8 +70,23 @@ seven pairs of 4 nodes at 200,000/s in requests of 100 differed by -11, -3, -2, 
 | holding the replies to distant peers until the next write | About 3%, and a node that is distant from all would get every reply late |
 | checking a statement's signature only when its certificate is sent | A lock and an accepted tip must be provable before the vote |
 
+## The result
+
+dbe3830 on a host of 32 processors without AVX-512, in runs of 8, 8 and 12 s, with one transfer per request. Other tenants disturbed the first run of each row. The earlier build was not run on this
+host, which compiled the program 1.5 times as slowly as the host of the previous table, so the two tables do not compare. **All three targets are missed.**
+
+| | cores | p50, ms | p99, ms | saved/s | generator's lateness, ms |
+|---|---|---|---|---|---|
+| 2,500/s | 5.17, 5.08, 4.82 | 306, 226, 220 | 384, 253, 242 | | 8, 1, 1 |
+| 40,000/s | 14.0, 11.5, 11.8 | 949, 238, 238 | 3,312, 305, 284 | | 117, 2, 2 |
+| 160,000/s, presigned, in memory | 23.1, 26.4, 26.5 | 2,776, 736, 633 | 11,426, 5,301, 5,623 | 106,500, 142,800, 143,400 | 164, 92, 39 |
+
 ## What stands in the way
 
-Eight cores at 40,000/s need a processor with IFMA, or about 40 ms more latency. Without IFMA the 200,000 checks per second take at least 2.3 cores, at 4.5 µs for the square root of R, 6 for the
+At 2,500/s the `core` threads take 2.7 cores and the syncs 0.9, for 2,500 writes and 180 group commits per node and second. Proposals every 30 ms gave 3.98 cores, at 220 ms.
+
+At 160,000/s the host's processors are exhausted. `verify` takes 14.5 cores, or 20 µs per required check, against a floor of 9 to 11.5. We did not count how much of that is substitutes' checks.
+
+Eight cores at 40,000/s were not reached even with 26 ms more latency. Without IFMA the 200,000 checks per second take at least 2.3 cores, at 4.5 µs for the square root of R, 6 for the
 multiplication and 1 for hashes, and they take 3.4. The other work per request has a floor of 2.4 µs on each node and 15 on the entry node, or 1.8 cores. A cluster under a light load already takes about 4.
 That sums to 8.1 with every stage at its floor.
