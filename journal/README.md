@@ -21,7 +21,6 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Components that own their state](core-components.md)
 - [Restarting a lane after a loss of data](lane-epochs.md)
 - [A limit on each lane's rate](lane-rate.md)
-- [Correct lanes must not give way to hostile ones](protected-lanes.md)
 - [A power loss while a lane is forked](lost-certificates.md)
 - [How long a successor gets](new-view-timeout.md)
 - [A log and f+1 replies let a node execute, not sign](replies-are-no-votes.md)
@@ -31,19 +30,21 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Four peers that flood](peer-flood.md)
 - [A master that stays, or halts the ledger](hostile-master.md)
 - [Model checking the view change](model-checking.md)
+- [Correct lanes must not give way to hostile ones](protected-lanes.md)
+- [What 13 nodes spend per message](cost-per-message.md)
 
 ## The watchdog
 
 - [What the watchdog's clock measures](watchdog-clock.md)
 - [Thresholds of the lag and throughput rules](watchdog-thresholds.md)
-- [A table of pure rules, and the worst latency of a wait](watchdog-rule-table.md)
-- [Every way in which a correct node stands aside](watchdog-vetoes.md)
-- [The watchdog's figures of earlier commits](watchdog-figures-of-earlier-commits.md)
 - [Naming the censored bank](bank-attribution.md)
 - [Evidence needs endorsements](endorsed-evidence.md)
 - [Evidence states only first-hand facts](first-hand-evidence.md)
 - [Barring a node from leading](barred-nodes.md)
 - [A coalition that signs its own messages, and a search over its moves](coalition-search.md)
+- [A table of pure rules, and the worst latency of a wait](watchdog-rule-table.md)
+- [Every way in which a correct node stands aside](watchdog-vetoes.md)
+- [The watchdog's figures of earlier commits](watchdog-figures-of-earlier-commits.md)
 
 ## Signatures
 
@@ -62,22 +63,22 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Resends and the choice of entry node](client-failover.md)
 - [Fair shares for clients](client-fair-shares.md)
 - [The client library's cost per request](client-cost.md)
-- [The cost of a request on one host](request-cost.md)
 - [Several client threads](client-threads.md)
 - [The dispatcher is a crate without I/O](dispatch-crate.md)
 - [The bank service is a crate without I/O](service-crate.md)
 - [Figures that cannot look healthy during a stall](service-figures.md)
 - [Limits on connections](connection-limits.md)
 - [A limit on one bank's old ids](old-id-limit.md)
-- [Old ids are read before they are ordered](old-id-prefetch.md)
 - [The simulator runs the real client and the real admission](real-clients-in-the-simulator.md)
+- [The cost of a request on one host](request-cost.md)
+- [The backlog of an overload stays in the client](send-window.md)
 
 ## Links
 
 - [Transport: raw keys, two one-way connections, and timeouts](transport.md)
 - [Lossy links: BBR per socket](lossy-links.md)
-- [A link after a partition](tcp-back-off.md)
 - [The links' round trip, loss and congestion control](link-statistics.md)
+- [A link after a partition](tcp-back-off.md)
 
 ## The ledger
 
@@ -87,7 +88,6 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [The state hash](state-hash.md)
 - [What the state hash costs under rule version 2](running-hash-and-pending-set.md)
 - [Reservations at 100,000 per second](reservations.md)
-- [The ledger in detail](ledger-in-detail.md)
 - [Markers, guards, pins and replays](repeat-checks.md)
 - [An id that is reused within the id window](reused-id-on-another-day.md)
 - [A statement's time bound is pinned to a sequence number](statement-pins.md)
@@ -96,6 +96,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Statements and the credit feed](verified-history.md)
 - [A cursor identifies the history that it counts](cursor-history.md)
 - [Statements from a cold log](cold-statements.md)
+- [The ledger in detail](ledger-in-detail.md)
 
 ## Storage
 
@@ -114,10 +115,11 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [A copy is as untrusted as a peer](untrusted-copies.md)
 - [Pruning under a signed retention rule](retention-rule.md)
 - [Joining by a snapshot from the peers](snapshot-join.md)
-- [Account entries and evidence from the peers](history-from-peers.md)
-- [Storage in detail](storage-in-detail.md)
 - [The rate of a catch-up](catch-up-rate.md)
 - [Fixtures of the first release](format-1-fixtures.md)
+- [Storage in detail](storage-in-detail.md)
+- [Old ids are read before they are ordered](old-id-prefetch.md)
+- [Account entries and evidence from the peers](history-from-peers.md)
 
 ## Payments and files
 
@@ -125,7 +127,6 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Obey or refuse: what a payment file may leave unread](obey-or-refuse.md)
 - [A CSV row is paid only if it has one reading](one-reading.md)
 - [The guards of a text id](id-guards.md)
-- [The speed of an import of undated text ids](import-speed.md)
 - [A title is checked by the type of its values](typed-titles.md)
 - [Showing the payer its text id](text-id-in-statements.md)
 - [Sending and reading customer details](customer-details.md)
@@ -137,6 +138,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Output that a reader can trust](gateway-output.md)
 - [Signing through PKCS #11](pkcs11-signer.md)
 - [Rotating a bank's key without a failed payment](bank-key-overlap.md)
+- [The speed of an import of undated text ids](import-speed.md)
 
 ## Operation
 

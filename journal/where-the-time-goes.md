@@ -215,3 +215,49 @@ This fifth set of machines was the worst so far: three or four nodes lost 3 to 5
 
 **The questions.** With the client's send window, the primary spared from signature checks and the new watchdog rules: do 250,000 and 450,000/s hold with that bank,
 does an overload keep the capacity and spare the small banks, and do 30 minutes at 405,000/s with bursts pass without a replacement?
+
+A sixth set of machines, with the same eight for the banks. Three nodes lost 2 to 5 cores at first, and **five by the end, which is more than f**. So only neighbouring rows compare.
+One run each, of 20 s unless stated, in this order. Without retries, the latencies include refusals.
+
+| build | offered/s | settled/s | p50, ms | p99, ms | longest | lateness | replacements |
+|---|---|---|---|---|---|---|---|
+| d07d0ac, the machines' first run | 250,000 | all | 297–327 | 469–659 | 1,733 | 1–15 | 0 |
+| d07d0ac | 450,000 | 428,000 | 680–1,925 | 1,322–6,822 | 8,605 | 2–40 | 0 |
+| 2eb2549 | 450,000 | 443,000 | 457–766 | 956–4,193 | 5,390 | 4–191 | 0 |
+| d07d0ac, no retries; banks below each machine's 30 largest | 700,000 | 460,000 | 623–803 | 993–1,698 | 3,381 | 8–159 | 0 |
+| d07d0ac | 250,000 | all | 264–293 | 333–503 | 1,011 | 1–22 | 0 |
+| d07d0ac; the master orders 75% | 270,000 | all | 284–310 | 1,199–1,462 | 2,690 | 1–23 | 1, after 2.1 s |
+| d07d0ac; the master holds one small bank, which the evidence names 19th of 190 | 270,000 | all | 274–295 | 447–728 | 1,863 | 2–20 | 1, after 1.2 s |
+| d07d0ac, **30 minutes**, no retries, 555,000 for 2 s of each minute | 405,000 | 374,000 | 486–563 | 1,145–1,317 | 4,698 | 5–101 | **1, false** |
+| 830297d | 450,000 | 415,000 | 725–6,294 | 1,805–14,551 | 17,154 | 2–730 | 0 |
+| 2eb2549 | 450,000 | 329,000 | 726–11,258 | 4,181–18,509 | 19,990 | 4–208 | 0 |
+| 830297d | 450,000 | 405,000 | 790–7,541 | 2,065–13,946 | 15,180 | 3–223 | **1, false** |
+| 830297d, time-ordered ids | 300,000 | all | 399–534 | 975–1,592 | 2,611 | 3–95 | 0 |
+| 830297d | 300,000 | all | 321–362 | 416–592 | 964 | 2–33 | 0 |
+| 2d7b256 | 300,000 | 225,000 | 769–14,997 | 2,612–16,758 | 16,939 | 36–989 | 1, false |
+| c2359b2 | 300,000 | all | 444–647 | 1,084–1,592 | 2,313 | 2–113 | 0 |
+| 2d7b256 | 300,000 | 222,000 | 742–17,832 | 1,919–20,102 | 20,446 | 41–849 | 1, false |
+| c2359b2 | 300,000 | all | 390–523 | 732–1,298 | 2,083 | 2–336 | 0 |
+| 2d7b256 | 300,000 | 205,000 | 927–18,969 | 2,313–20,714 | 21,628 | 37–1,109 | 1, false |
+| c2359b2, 90 s, no retries, the same bursts every 20 s | 405,000 | 355,000 | 680–817 | 1,616–1,740 | 3,540 | 2–93 | 0 |
+| c2359b2 | 250,000 | all | 391–540 | 1,032–1,207 | 1,950 | 1–164 | 0 |
+
+The 30 minutes settled 674,791,686 transfers, and every closing balance was right. The watchdog held 140 to 390 kB, and a node at most 2,131 MiB. The replaced master lost 2 to 3 cores and could not execute that rate.
+It and two other nodes fell behind the pruned logs, and took 38 snapshots between them. That showed three false messages about damage, which are fixed. The handover for slow execution came later, and no run here has triggered it.
+
+| c2359b2, 250,000/s | limit, half | half of the nodes | 90% | last | last nodes |
+|---|---|---|---|---|---|
+| received | 21 | 41 / 137 | 71 / 206 | 106 / 384 | 9 (40%), 2 (18%) |
+| stored | 21 | 54 / 157 | 176 / 802 | 348 / 1,019 | 9 (53%), 2 (20%) |
+| verified, of its verifiers | 21 | 48 / 162 | 125 / 505 | 125 / 521 | 2 (20%), 9 (18%) |
+| certified | 50 | 130 / 375 | 154 / 406 | 194 / 489 | 9 (44%), 2 (16%) |
+| proposed | 76 | 229 / 591 | 251 / 606 | 296 / 670 | 9 (52%), 2 (10%) |
+| committed | 136 | 349 / 749 | 390 / 811 | 458 / 972 | 9 (45%), 2 (19%) |
+| executed | 136 | 382 / 937 | 566 / 1,472 | 762 / 1,642 | 9 (68%), 2 (14%) |
+| f+1 replies at the entry node | 152 | 410 / 1,011 | | | |
+
+A node computed on 1.6 to 3.7 cores: `verify` 0.83, `banks` 0.32, `links` 0.32, `core` 0.23, `execute` 0.21, `seal` 0.18. Nodes 0, 1, 2, 3 and 5 lost 2.9 to 4.7 cores, and node 9 was a slower processor.
+The primary, node 0, now verified 157 batches/s against its neighbours' 443 to 584, and still took 99 ms from a certificate to its proposal. Only its own commit is in that step, and those were in flight for 81% of the time.
+
+**What stands in the way** on such machines is stolen time in more than f of them, and a primary among those. That this last row is slower than the fifth is in line with the stolen time, but no run separates it from the code in between.
+A primary that hands over when its proposals trail the backups' would gain about 70 ms here, and is not built. Above the capacity, healthy lanes still stop at the 12 MiB of pending requests.
