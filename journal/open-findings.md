@@ -9,11 +9,12 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A new id resembles a rewrite | It has the bytes of one (`id-guards.md`) | `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | An id is reused within the window | Fixed if the settlement day differs. Otherwise it has the bytes of a retry (`reused-id-on-another-day.md`) | `text_id_with_only_another_creation_time_is_no_duplicate` |
 | Damage leaves a well-formed row | It has the bytes of an ordinary row (`one-reading.md`) | **none** |
-| A snapshot leaves a gap behind older blocks | Documented; a backup of the later blocks was not built | `node_with_a_permanent_gap_can_back_up_its_later_blocks` |
-| A route that grows limits the load; a key change after a slowdown | The one admission window always applies (`two-controllers.md`) | `longer_route_or_pause_refuses_nothing`, `known_issues/slow_key_change.rs` |
-| A JSON `reference` beside `RmtInf`; a message-level `Case`; the pause after an expired snapshot; votes from 1,024 blocks behind | Not attempted | **none** |
-| Four limits of a resumption, and the p99 beside `ledger watch` | `resumption.md`, `outcome-stream.md` | **none** |
-| Overload, outages, old ids in large requests, and the capacity with 500 million ids | `two-controllers.md`, `time-ordered-ids.md` | only the files of `scenarios/overload/` and `scenarios/large/` |
+| A route that grows by over 1 s; a key change after a slowdown | A lane keeps its steady rate up to 1 s (`send-window.md`). Hostile nodes can sway any rule that asks peers to confirm a delay | `longer_route_or_pause_refuses_nothing`, `key_change_of_a_hostile_primary_after_a_slowdown_delays_no_bank_by_5_s` |
+| An era starts again from an old cluster file | No fix exists (`resumption.md`) | `era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` |
+| A last lost command; the p99 beside `ledger watch` on 4 nodes; a false claim of block 1; one snapshot after the other; the memory of reservations under churn | `resumption.md`, `outcome-stream.md`, `history-from-peers.md`, `reservations.md` | **none** |
+| Hidden votes beside a disk that turns slow (P4); a silent successor beside a distant node (P3) | Found by a tester, and older than the rule table. The manual's assumptions now name both | `hidden_votes_and_a_voter_whose_disk_turns_slow_replace_no_primary_in_the_cooldown`, `silent_successor_beside_a_round_trip_of_six_seconds_is_replaced_within_25_s` |
+| Small banks beside a stall, a hostile lane or large requests, where execution is the limit | **Worse than on 2eb2549**, untraced: 8.9 s against 6.0, 3.4 against 1.6, and 3.1 against 2.5 | `stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s`, `hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound`, `large_requests_of_one_bank_spare_small_banks_on_slow_executors` |
+| Overload and outages | `two-controllers.md`, `send-window.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks`, `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bugs/fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
@@ -22,13 +23,12 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A gradual clock error | Following it let an expired attempt settle under slow clocks (`bugs/slow-clocks-expire-reservations.md`) | `ledger_time_follows_the_correction_of_a_gradual_error` |
 | Wrong clocks at the upgrade | An outage under slow clocks and corrected fast clocks give the same stamps. An exemption for the second paid twice, and was undone (`bugs/not-found-before-the-upgrade.md`) | `an_expiring_attempt_settles_after_an_upgrade_under_fast_clocks`, `a_not_found_stays_final_if_the_clocks_are_slow_at_the_upgrade` |
 | A clock error beside an outage; a reservation under fast clocks | Two histories with different true times give one state | `an_entry_keeps_its_period_if_the_error_outlasts_it`, `a_reservation_of_fast_clocks_lasts_until_the_expiry_that_a_right_clock_signed` |
-| More than f journals are lost | The stall is required; resuming from it is a feature | `ledger_resumes_after_the_loss_of_more_than_f_journals` |
 | f nodes have missed a key change | A lease covers fewer than f, and `admin submit` checks the rest for one change (`bugs/early-revocation.md`) | `f_nodes_that_have_missed_the_key_replacement_sign_no_abandoned_proposal`, `node_that_is_cut_off_signs_no_abandoned_proposal_within_its_lease` |
 | Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bugs/copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
 | A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bugs/unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
 | A moved archive before a lost block | Only the hash chain proves its segments (`bugs/archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
 | A second restore is refused needlessly | Not attempted: the restore does not read the archive (`bugs/restore-drops-unarchived-segments.md`) | **none** |
-| A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bugs/pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_fast_peer_replaces_a_slow_one`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
+| A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bugs/pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
 | A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bugs/restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bugs/recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
 | A wrong start binds a directory of 96ac404 | Two other signs of the writer were measured, and fail (`bugs/refused-start-recovers.md`) | `a_start_on_another_nodes_directory_of_format_1_can_be_undone` |
@@ -39,23 +39,16 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A bank's round trip of 2 s | Silence cannot be told from an outage within 3 s (`bugs/distant-bank-gets-no-quorum.md`) | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum` |
 | A dead leader beside a round trip of 6 s | Half the wait of `unreachable` gave 30 s. Without it the limit is met, but each brief absence on slow links ends a view (`bugs/dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
 | A slow primary beside late backups | Two other measures of the lag replaced it, and correct primaries too (`bugs/slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
-| A slow primary between frequent slow syncs | The memory of slow syncs is cut to one sync. Without any, correct primaries are replaced (`bugs/sudden-slow-syncs.md`) | `slow_primary_is_replaced_in_time_between_frequent_pairs_of_slow_syncs` |
-| An onset of slow syncs before a proposal | Fixed up to 2.8 s. A later `request_age` also keeps a silent primary longer (`bugs/onset-before-a-proposal.md`) | `syncs_that_suddenly_take_four_seconds_before_a_proposal_end_no_view` |
 | Restarts after slow syncs beside a hostile node | Two other thresholds removed the replacements, but let a hostile node end a view beside one correct node's restart. A recovering or distant peer has the same effect, and leaving out the first was not attempted (`bugs/restart-after-slow-syncs.md`) | `voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` |
-| A successor that starts late after a power loss; `keep-mixed-trouble` missed P4 on a saturated host | Delaying the new-view timeout for 2 s after a quorum returns kept it, but gives a hostile successor as long, and failed a test of that wait. The run's first replacement, under `lag` on congested links, was not traced (`bugs/late-successor-after-a-restart.md`) | `successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bugs/slow-voter-replaces-masters.md`, `bugs/primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
-| Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bugs/waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms` |
+| Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bugs/waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms`, `colluding_entry_nodes_delay_a_lasting_load_no_more_than_a_burst` |
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bugs/large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bugs/slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
-| Overload while the banks' machine is late too | A thread for receipts and a lower priority for sessions made it worse (`bugs/overload-in-the-sockets.md`) | `overloaded_machine_settles_half_of_what_it_can_send`, for the bank's half |
 | Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bugs/starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
-| Full lanes; `keep-full-lanes` misses its limit, as on b6509b0 | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bugs/full-lanes.md`) | `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
-| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bugs/stall-behind-the-backlog.md`). Without the allowance of `lag`, detection still takes 4.2 s (`bugs/late-detection-on-busy-processors.md`). A budget of 3.3 s tolerates the pause, but gives a hostile primary a second more (`bugs/slow-return-from-a-pause.md`) | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors`, `primary_that_resumes_slowly_from_a_pause_of_three_seconds_stays_in_the_cooldown` |
-| Copies keep a bank's machine busy, as with 31 nodes | The only back-off that recovers gives up the resend by 500 ms (`bugs/copies-keep-the-banks-busy.md`) | `half_used_machine_recovers_from_a_short_stall_of_31_nodes` |
+| A censoring entry node beside full lanes | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bugs/full-lanes.md`) | `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
+| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bugs/stall-behind-the-backlog.md`). Without the allowance of `lag`, detection still takes 4.2 s (`bugs/late-detection-on-busy-processors.md`). | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors` |
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bugs/cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
 | A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bugs/flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
 | A proposal per view is kept | A bound was run, and ended liveness (`bugs/proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
-
-The expected failures of overload and outages with the real client are in `real-clients-in-the-simulator.md`.
 
 ## Promises that fixes have narrowed
 
@@ -67,21 +60,23 @@ The work on speed, joining and resumption changed these. A model that wrote none
 
 | page | before | now |
 |---|---|---|
-| node.md | "A longer route or a pause limits nothing" | the window always applies, and opens again some round trips later |
+| node.md | "A longer route or a pause limits nothing" | only up to 1 s |
 | node.md | a bank with nothing pending is exempt from the share; overload "spares small ones" | the least served bank goes first, and none is exempt |
 | node.md | a node refuses only at its limits | it also refuses every request while it executes 500 ms behind a quorum, and after 3 s without a certificate |
-| bank-guide.md | the client reports `overloaded` only at its timeout | it fails a request after 250 ms, so callers must retry or use `with_overload_retries` |
+| bank-guide.md | the client reports `overloaded` only at its timeout | it fails a request after 250 ms while its backlog grows or f+2 nodes refuse it, so callers must retry or use `with_overload_retries` |
 | bank-guide.md | idle feeds poll one node, at most 40 times a second in all | they hold a query at 9 nodes, and ask each up to 40 times a second after a reservation |
 | guarantees.md | the loss of more than f disks stalls the ledger for good | the operators can resume it, which can roll back saved transfers |
-| guarantees.md | hostile nodes delay correct lanes only with 512 checks outstanding | a backlog of 50 ms suffices; the 1.3 s was not measured again |
+| guarantees.md | hostile nodes delay correct lanes only with 512 checks outstanding | and a backlog of 50 ms; they add up to 1.2 s, not 1 s |
 | threat-model.md | a stolen key can forge a checkpoint only for a node whose owner restores a hostile snapshot | also for a node that fetches one by itself |
 | protocol.md | a proposal every 10 ms; a group commit within 5 ms | 20 ms; 10 ms |
 | ledger.md | never more than 2,097,152 pending transfers | 3,145,728 |
 | storage.md | a checkpoint every 400,000 operations; pages are served at up to 20 MiB/s, with at most one extra checkpoint a minute | the interval grows with the pending transfers, and so does a restart; the two limits on pages are no longer stated |
 | operator-guide.md | 600 MiB in an overload | 1.2 GiB |
-| operator-guide.md | where all nodes prune, the steps to move a node keep the account history | they lose it, unless the owner also restores a whole backup; `status --history` can then fail for good |
-| guarantees.md | a hostile lane adds at most 131,072 operations or 32 MiB per second | or twice the busiest correct lane; up to three times the fixed figures with 4 large nodes |
-| threat-model.md | the client resends by 500 ms if its entry node holds a request | up to 3 s once f+1 nodes report slow receipts: the f hostile ones and one correct node |
+| guarantees.md | a hostile lane adds at most 131,072 operations or 32 MiB per second | or 1.5 times the busiest correct lane |
+| bank-guide.md | statements page by `next_after` | not past the base of a resumption that is not proved complete |
+| watchdog.md | backups wait for the master beside a slow voter | only in the cooldown, so hidden votes can end one view outside it |
+| watchdog.md | a leader at 0.75x lasts 6.8 s in the cooldown | 7.8 s; and one that stays down after a restart of all nodes lasts 6 s, not 3 |
+| storage.md | account history is derived from certified blocks (T1) | or f+1 peers send it identically, once all have pruned block 1. No tester has reviewed that argument (`history-from-peers.md`) |
 
 ## Seen once by a tester, and not traced
 
@@ -92,17 +87,18 @@ The work on speed, joining and resumption changed these. A model that wrote none
 - After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
 - `cluster update` refuses a file whose ACL gives its group nothing if the caller cannot keep that group. The file stays unchanged.
 - One of five overload runs replaced a correct primary under `lag`. Four nodes, each with the threads of a machine of 16 cores, shared three or four cores. One run with the default threads and one of 2d7b256 had none.
-- **`keep-full-lanes` got worse:** 11.2, 7.2 and 2.5 s on 6b12001, against 3.5, 1.5 and 2.1 s on 2d7b256, alternately on a quiet host. 9e6dd12 and d5f3475 then changed the controllers. The only other figure is 1.5 s, in one run of 14 s. The manual's figures for one host are of 6b12001.
-- On a host that lost several cores to other tenants, `loss/one-percent` had a p99 of 9,091 and 927 ms against its 600, with the generator 64 and 4 ms late. dcfd09f had 16,896 ms between them. It needs a quiet host.
-- An import of 400,000 undated text ids takes 13 to 15 s, against 9 to 10 s before the two controllers, and 5.1 s on 2d7b256.
 - One import took 21 s instead of 3 s on an overloaded host.
+- In `keep-full-lanes`, all lanes slow down 9 to 13 s into the attack. Its margin is 0.2 s.
+- `join/away-one-minute` waited 6.0 s once, and 0.5 s in a later run without a fix.
+- Time-ordered ids had the higher p99 in both pairs of runs on separate machines, and 71 to 89% of an empty ledger's capacity in memory. The executor shows no difference.
+- One nextest run with 12 threads ended with 7 tests not run, and no failure.
 
 ## Leads, by reading
 
 These have no test.
 
-- `resume plan` trusts a node's oldest block when it leaves old blocks out of the base, although a snapshot can have left a gap after that block.
 - 2f+1 lists from only hostile and lagging nodes end the comparison of updates.
+- If a sealing key did not open a record, `start_era` would run only its public commands. The check at the installation prevents that.
 - A peer that delays its handshake gets up to 20 s for each response in a repair. A peer link below about 1.7 kB/s closes as silent, since a TLS record has 16 KiB.
 - `--previous` is refused if the segment before the archived ones is damaged. With a snapshot it leaves older segments in the previous directory.
 
@@ -116,7 +112,6 @@ Each was judged by a model that did not write the change. The other checks that 
 | the node tests' `wait_until_ready` allows 60 s per 128 blocks | a slow recovery that the node's own code causes. The simulator limits that of the core |
 | the testbed resets the links of a node that has sent invalid messages (59ed609) | that node's long `catching_up` |
 | `limit_that_does_not_shorten_the_delay_ends` allows 60 and 120 s | it is a new case, a gradual route. The old one keeps its limits in a test of its own |
-| `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` drops some resends | it passes on 4 of seeds 1 to 8, so it shows no fix. Its own seed failed on 72e04ab, and passes again since two unrelated changes of the core |
 | the testbed's check of P3 leaves out up to 12 injected syncs after the next view began | a successor that is slow while the disks are. The old check charged that time to the replaced primary |
 | `audit/check_testbed.py` accepts a read that is refused as overloaded while a transfer waits 1 s | a false refusal during another fault. The old check took every refusal for a violation, against S9 |
 | `count_pruned_entries` allows an entry in its bounding block | an entry of the first block that counts as pruned. The client needs that block to be before the period, so no statement is short. The strict form fails on such an entry that format 2 has lost |
@@ -135,11 +130,17 @@ Each was judged by a model that did not write the change. The other checks that 
 | `a_merge_in_an_outage_that_passes_every_probe_loses_no_history` counts only the history's runs | merges of the id index that end after that outage |
 | `a_pruned_ledger_gives_its_positions_and_its_later_transfers` lists all banks' transfers only from the nodes | rows that the same search omits, with a warning, on a pruned directory |
 | the procedure that moves a node fetches its snapshot | the restore of a snapshot as the operator's guide runs it |
+| the admission queue's test keeps two periods, not one | a queue that is twice as long in time |
+| the test of the window's reaction to a slow thread went with that mechanism | a slow `banks` thread that the send window does not notice |
+| the resend index's test allows a whole shard | a resend that indexes other banks' requests too |
+| the control of `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` requires 16,384 transfers/s per hostile lane | an attack a fifth weaker than before |
+| the cold primary's wait is checked from 2 to 8 s only | a wait outside that period |
+| `large/capacity-*` pause for 45 s after their preload | a disk that is slow after heavy writing. No other model has checked this change |
 
 ## Seeds, planted bugs and scenarios
 
-Seeds 500000 to 511299 ran on four builds from 566451b to b9a5a21. One failed, and e8616af fixed it. 11 planted bugs of the core and the 4 whose edits changed are caught.
-**The other planted bugs, the coalition search, the fuzzers and most scenarios have not run since proposals went to 20 ms and the controllers were replaced.**
+8,200 seeds from 600000 on ran on three builds up to 4a4a980. One failed, and 630c92f fixed it. `watchdog-rule-table.md` has the coalition search and the watchdog's scenarios under the present rules.
+**The fuzzers, the scenarios of `faults/` and `audit/`, and the planted bugs as a set have not run on the present code.** The exemption of look-ups, the choice of verifiers, `Prefetch`, the steady rate and the handover for slow execution were only read by a tester.
 
 The table is from release 0.2.0. Except for the coalition search, these commits have the final consensus, watchdog and ledger. Storage and the client changed between them. Each scenario ran once.
 
