@@ -76,6 +76,8 @@ The changes that were kept, as of 8624790f, gave these runs on another instance 
 - The generators of the small banks were 62 to 80% busy and those of the large ones 21 to 38%, so the former were probably the limit. A generator now takes 25,000 requests/s instead of 40,000.
 - A connection that opens in an overload took that latency for the usual one, and wrote every millisecond. That is the reason for the 250 ms.
 
+On a machine with AVX-512 IFMA, with both corrections, one run of 10 s sustained **450,000/s** with a p99 of 175 ms. It took 54 µs: `verify` 12.3, generators 17.0 and `banks` 10.3.
+
 ## What stands in the way
 
 **Processor time.** At 68 µs, 450,000/s needs 30.6 of the 32 processors, and no run used more than 27.5.
