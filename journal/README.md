@@ -8,10 +8,10 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Open findings](open-findings.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Figures of earlier commits](figures-of-earlier-commits.md)
-- [Against Constantinople on one host](constantinople.md)
 - [The baseline](baseline.md)
 - [Separate machines](separate-machines.md)
 - [The refused submission](refused-submission.md)
+- [Against Constantinople on one host](constantinople.md)
 
 ## Agreement
 
