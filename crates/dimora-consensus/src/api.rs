@@ -189,7 +189,7 @@ pub enum Event {
         has_quorum: bool,
         voting_node_count: usize,
     },
-    /// The disk is damaged, or a peer holds a newer statement of this node than the disk does.
+    /// The disk is damaged, or a peer holds a newer vote vector of this node than the disk does.
     DiskOutdated {
         is_damaged: bool,
         stored_sequence: u64,

@@ -33,7 +33,7 @@ pub struct Config {
     /// primary is this fast while a peer's recovery waits for a number of proposals.
     pub proposal_interval: Duration,
     /// The time between two proposals otherwise, if it is longer. Each of the master's costs every node
-    /// up to two statements, a block and a reply (journal/fewer-votes.md).
+    /// up to two vote vectors, a block and a reply (journal/fewer-votes.md).
     pub steady_proposal_interval: Duration,
     /// The period of the watchdog and of the checks for missing data.
     pub tick_interval: Duration,

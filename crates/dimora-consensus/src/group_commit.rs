@@ -1,7 +1,7 @@
-//! The group commit: one write, one statement and one round of messages for all lanes and
+//! The group commit: one write, one vote vector and one round of messages for all lanes and
 //! instances (I1). At most one is in flight, and the next one fills meanwhile.
 //!
-//! A statement costs every node a message and a signature check, so acks and backup votes wait for
+//! A vote vector costs every node a message and a signature check, so acks and backup votes wait for
 //! the commit interval. The master's steps do not: they occur once per proposal, and each is on the
 //! path of every transfer. They take whatever else is waiting along.
 
@@ -15,7 +15,7 @@ use crate::environment::Environment;
 use crate::journal::JournalRecord;
 use crate::outbox::Outbox;
 
-/// The longest time between two checkpoints, which also save the peers' newest statements.
+/// The longest time between two checkpoints, which also save the peers' newest vote vectors.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A disk counts as slow while its last group commit took longer than this.
@@ -35,8 +35,8 @@ const MAX_SYNC_COUNT: u32 = 4;
 /// What the other components would add to a group commit, beyond what the outbox holds.
 #[derive(Debug)]
 pub struct PendingWork<F> {
-    pub may_sign_statements: bool,
-    pub has_unchecked_statements: bool,
+    pub may_sign_vote_vectors: bool,
+    pub has_unchecked_vote_vectors: bool,
     /// When this node next proposes in the master.
     pub master_proposal_at: Option<Duration>,
     /// Returns when it next seals a batch or proposes in a backup. That matters only if nothing else waits.
@@ -151,12 +151,12 @@ impl GroupCommitter {
         }
         let completed_at = self.completed_at.unwrap_or_default() + work.pacing_delay;
         let master_earliest = completed_at + env.config.master_commit_interval;
-        if outbox.has_master_votes() && work.may_sign_statements {
+        if outbox.has_master_votes() && work.may_sign_vote_vectors {
             return Some(master_earliest);
         }
         let has_work = outbox.has_pending_commit()
-            || work.has_unchecked_statements
-            || (outbox.is_statement_due() && work.may_sign_statements);
+            || work.has_unchecked_vote_vectors
+            || (outbox.is_vote_vector_due() && work.may_sign_vote_vectors);
         let earliest = completed_at + env.config.commit_interval;
         let paced_deadline = if has_work {
             Some(earliest)

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{
     Committee, DecodeError, Evidence, Height, InstanceId, NewView, NodeId, ProposalCertificate,
-    Rank, Signed, SignedProposal, SignedStatement, Statement, ViewCertificate, decode,
+    Rank, Signed, SignedProposal, SignedVoteVector, ViewCertificate, VoteVector, decode,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum JournalRecord {
-    /// This node's own statement, or at a checkpoint the newest one of a peer.
-    Statement(Arc<SignedStatement>),
+    /// This node's own vote vector, or at a checkpoint the newest one of a peer.
+    VoteVector(Arc<SignedVoteVector>),
     /// A proposal that this node has voted for.
     Proposal(Arc<SignedProposal>),
     /// A prepare certificate.
@@ -43,16 +43,18 @@ pub enum JournalRecord {
     /// The resignation or proof of misbehaviour that the node repeats until the view ends, the complaints
     /// on which it has voted, or its endorsed evidence, which it submits until that is ordered.
     Proof(Arc<Evidence>),
-    /// The acks and votes that bind the node, where its last signed statement shows fewer.
-    WithheldStatement(Statement),
+    /// The acks and votes that bind the node, where its last signed vote vector shows fewer.
+    WithheldVoteVector(VoteVector),
 }
 
 impl JournalRecord {
     /// Returns the acks and votes of `node` that the record holds. Those of its last such record bind it.
-    pub fn get_own_statement(&self, node: NodeId) -> Option<&Statement> {
+    pub fn get_own_vote_vector(&self, node: NodeId) -> Option<&VoteVector> {
         match self {
-            Self::Statement(statement) if statement.signer() == node => Some(statement.content()),
-            Self::WithheldStatement(statement) => Some(statement),
+            Self::VoteVector(vote_vector) if vote_vector.signer() == node => {
+                Some(vote_vector.content())
+            }
+            Self::WithheldVoteVector(vote_vector) => Some(vote_vector),
             _ => None,
         }
     }
@@ -63,17 +65,17 @@ impl JournalRecord {
         let node_count = committee.node_count();
         let instance_count = committee.instance_count();
         let has_instance = |instance: InstanceId| instance.index() < instance_count;
-        let fits_statement = |statement: &Statement| {
-            (statement.acks.len(), statement.votes.len()) == (node_count, instance_count)
+        let fits_vote_vector = |vote_vector: &VoteVector| {
+            (vote_vector.acks.len(), vote_vector.votes.len()) == (node_count, instance_count)
         };
         let fits_proposal = |proposal: &SignedProposal| {
             has_instance(proposal.instance) && proposal.cut.0.len() == node_count
         };
         let fits_committee = match &record {
-            Self::Statement(statement) => {
-                statement.signer().index() < node_count && fits_statement(statement)
+            Self::VoteVector(vote_vector) => {
+                vote_vector.signer().index() < node_count && fits_vote_vector(vote_vector)
             }
-            Self::WithheldStatement(statement) => fits_statement(statement),
+            Self::WithheldVoteVector(vote_vector) => fits_vote_vector(vote_vector),
             Self::Proposal(proposal) => fits_proposal(proposal),
             Self::Lock(lock) => fits_proposal(&lock.proposal),
             Self::ViewCertificate(certificate) => has_instance(certificate.instance),

@@ -4,12 +4,12 @@ use dimora_types::{MAX_NODE_COUNT, NodeId, decode};
 
 use crate::journal::JournalRecord;
 
-/// A journal starts with a checkpoint, which holds one statement of each node in ascending order and
-/// in one run. Any further statement is the writer's. Without one, any node is possible,
-/// since a recovering node's checkpoint lacks its own statement.
+/// A journal starts with a checkpoint, which holds one vote vector of each node in ascending order and
+/// in one run. Any further vote vector is the writer's. Without one, any node is possible,
+/// since a recovering node's checkpoint lacks its own vote vector.
 pub fn list_journal_writers(records: &[Vec<u8>]) -> Vec<NodeId> {
     let signers = records.iter().map(|bytes| match decode(bytes) {
-        Ok(JournalRecord::Statement(statement)) => Some(statement.signer()),
+        Ok(JournalRecord::VoteVector(vote_vector)) => Some(vote_vector.signer()),
         _ => None,
     });
     let mut signers = signers.skip_while(Option::is_none).peekable();
@@ -28,27 +28,27 @@ pub fn list_journal_writers(records: &[Vec<u8>]) -> Vec<NodeId> {
 mod tests {
     use std::sync::Arc;
 
-    use dimora_types::{Signature, Signed, Statement, encode};
+    use dimora_types::{Signature, Signed, VoteVector, encode};
 
     use super::*;
 
     fn list_writers(signer_indexes: &[u8]) -> Vec<NodeId> {
-        let encode_statement = |index: &u8| {
-            let content = Statement {
+        let encode_vote_vector = |index: &u8| {
+            let content = VoteVector {
                 sequence: 1,
                 acks: Vec::new(),
                 votes: Vec::new(),
             };
-            let statement = Signed::from_parts(NodeId(*index), content, Signature([0; 64]));
-            encode(&JournalRecord::Statement(Arc::new(statement)))
+            let vote_vector = Signed::from_parts(NodeId(*index), content, Signature([0; 64]));
+            encode(&JournalRecord::VoteVector(Arc::new(vote_vector)))
         };
         let mut records = vec![encode(&JournalRecord::DataLost)];
-        records.extend(signer_indexes.iter().map(encode_statement));
+        records.extend(signer_indexes.iter().map(encode_vote_vector));
         list_journal_writers(&records)
     }
 
     #[test]
-    fn only_a_statement_after_the_checkpoint_excludes_other_nodes() {
+    fn only_a_vote_vector_after_the_checkpoint_excludes_other_nodes() {
         assert_eq!(list_writers(&[0, 1, 2, 3, 1]), [NodeId(1)]);
         assert!(list_writers(&[0, 1]).contains(&NodeId(3)));
         assert_eq!(list_writers(&[]), []);

@@ -2,7 +2,7 @@
 //! or randomness of its own. `docs/protocol.md` gives the rules and the safety argument.
 //!
 //! [`Replica`] composes components that own their state. Each calls only those before it in this order:
-//! `group_commit`, `peers`, `lanes`, `agreement`, `execution`, `statements`, `mempool`, `replacement`,
+//! `group_commit`, `peers`, `lanes`, `agreement`, `execution`, `vote_vectors`, `mempool`, `replacement`,
 //! `recovery`, `sync`, `diagnosis`. What concerns a later one it returns as a notice (`notice.rs`).
 //! `docs/architecture.md` says what each owns, and where to add a message or a rule.
 
@@ -26,12 +26,12 @@ mod peers;
 mod recovery;
 mod replacement;
 mod replica;
-mod statements;
 mod sync;
 mod tally;
 #[cfg(test)]
 mod testing;
 mod timers;
+mod vote_vectors;
 mod wrapper;
 
 pub use api::*;

@@ -46,7 +46,7 @@ pub enum Notice {
     EvidenceSigned(Arc<SignedRequest>),
     /// The recovery has learned something that only a checkpoint records.
     RecoveryChanged,
-    /// This node may sign statements again, above the highest sequence number that a peer has shown.
+    /// This node may sign vote vectors again, above the highest sequence number that a peer has shown.
     SigningResumed {
         shown_sequence: u64,
     },

@@ -17,8 +17,8 @@ pub struct Outbox {
     /// Journal records that belong to no instance.
     journal_records: Vec<JournalRecord>,
     after_commit: Vec<Envelope>,
-    /// Set when an ack, a vote or a view has changed since this node's last statement.
-    is_statement_due: bool,
+    /// Set when an ack, a vote or a view has changed since this node's last vote vector.
+    is_vote_vector_due: bool,
     /// Set when one of those changes is a vote in the master.
     has_master_votes: bool,
     is_halted: bool,
@@ -73,24 +73,24 @@ impl Outbox {
         self.journal_records.push(record);
     }
 
-    /// Makes the next group commit carry a statement.
-    pub fn request_statement(&mut self) {
-        self.is_statement_due = true;
+    /// Makes the next group commit carry a vote vector.
+    pub fn request_vote_vector(&mut self) {
+        self.is_vote_vector_due = true;
     }
 
-    /// Requests a statement for a prepare or commit vote in `instance`.
+    /// Requests a vote vector for a prepare or commit vote in `instance`.
     pub fn record_vote(&mut self, instance: InstanceId) {
-        self.request_statement();
+        self.request_vote_vector();
         self.has_master_votes |= instance.is_master();
     }
 
-    pub fn record_statement_signed(&mut self) {
-        self.is_statement_due = false;
+    pub fn record_vote_vector_signed(&mut self) {
+        self.is_vote_vector_due = false;
         self.has_master_votes = false;
     }
 
-    pub fn is_statement_due(&self) -> bool {
-        self.is_statement_due
+    pub fn is_vote_vector_due(&self) -> bool {
+        self.is_vote_vector_due
     }
 
     pub fn has_master_votes(&self) -> bool {

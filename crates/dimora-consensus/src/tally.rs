@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{Height, Link, MAX_NODE_COUNT, NodeId, SignedStatement, Tip};
+use dimora_types::{Height, Link, MAX_NODE_COUNT, NodeId, SignedVoteVector, Tip};
 
 use crate::chain::Chain;
 
 #[derive(Clone, Debug)]
 pub struct Vote {
     pub tip: Tip,
-    pub statement: Arc<SignedStatement>,
+    pub vote_vector: Arc<SignedVoteVector>,
 }
 
 /// The votes of one node that are beyond the chain's tip.
@@ -45,15 +45,15 @@ impl Tally {
         }
     }
 
-    /// Records a vote from an authentic statement that is newer than the signer's earlier ones.
-    pub fn record(&mut self, tip: Tip, statement: &Arc<SignedStatement>, chain: &Chain) {
+    /// Records a vote from an authentic vote vector that is newer than the signer's earlier ones.
+    pub fn record(&mut self, tip: Tip, vote_vector: &Arc<SignedVoteVector>, chain: &Chain) {
         if tip.height < chain.root().height {
             return;
         }
-        let node = statement.signer();
+        let node = vote_vector.signer();
         let vote = Vote {
             tip,
-            statement: statement.clone(),
+            vote_vector: vote_vector.clone(),
         };
         if chain.contains(tip) {
             self.pending.remove(&node);
@@ -68,7 +68,7 @@ impl Tally {
     }
 
     fn count_vote(&mut self, vote: Vote) {
-        let index = vote.statement.signer().index();
+        let index = vote.vote_vector.signer().index();
         self.heights[index] = vote.tip.height;
         self.counted[index] = Some(vote);
         self.has_new_votes = true;
@@ -126,7 +126,7 @@ impl Tally {
         Some(*heights[..length].select_nth_unstable(index).1)
     }
 
-    /// Returns `count` statements that vote for `height` or above, those that satisfy `is_preferred`
+    /// Returns `count` vote vectors that vote for `height` or above, those that satisfy `is_preferred`
     /// first, and the links from `height` up to their votes.
     pub fn collect_support(
         &self,
@@ -134,7 +134,7 @@ impl Tally {
         height: Height,
         count: usize,
         is_preferred: impl Fn(&Vote) -> bool,
-    ) -> (Vec<Arc<SignedStatement>>, Vec<Link>) {
+    ) -> (Vec<Arc<SignedVoteVector>>, Vec<Link>) {
         let mut votes: Vec<_> = self
             .get_votes(chain)
             .filter(|v| v.tip.height >= height)
@@ -145,8 +145,8 @@ impl Tally {
             .iter()
             .map(|vote| vote.tip.height)
             .fold(height, Height::max);
-        let statements = votes.iter().map(|vote| vote.statement.clone()).collect();
-        (statements, chain.get_links(height, last_height))
+        let vote_vectors = votes.iter().map(|vote| vote.vote_vector.clone()).collect();
+        (vote_vectors, chain.get_links(height, last_height))
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dimora_types::{
     Ack, Committee, Digest, InstanceProgress, NodeId, Progress, Role, SecretKey, Signable, Signed,
-    SignedStatement, Statement, Timestamp, Votes, convert_to_ms,
+    SignedVoteVector, Timestamp, VoteVector, Votes, convert_to_ms,
 };
 
 use crate::api::{Effect, Now};
@@ -46,19 +46,19 @@ pub fn sign_as<T: Signable>(env: &Environment, signer: NodeId, content: T) -> Ar
     Arc::new(Signed::sign(content, signer, &derive_key(signer), era_id))
 }
 
-/// Returns a statement that has no ack or vote apart from what `edit` sets.
-pub fn sign_statement(
+/// Returns a vote vector that has no ack or vote apart from what `edit` sets.
+pub fn sign_vote_vector(
     env: &Environment,
     signer: NodeId,
-    edit: impl FnOnce(&mut Statement),
-) -> Arc<SignedStatement> {
-    let mut statement = Statement {
+    edit: impl FnOnce(&mut VoteVector),
+) -> Arc<SignedVoteVector> {
+    let mut vote_vector = VoteVector {
         sequence: 1,
         acks: vec![Ack::default(); env.committee.node_count()],
         votes: vec![Votes::default(); env.committee.instance_count()],
     };
-    edit(&mut statement);
-    sign_as(env, signer, statement)
+    edit(&mut vote_vector);
+    sign_as(env, signer, vote_vector)
 }
 
 /// Connects `peer`, and records its announcement: that of a voting node at genesis, after `edit`.

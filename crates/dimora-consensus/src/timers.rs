@@ -18,8 +18,8 @@ pub enum Timer {
     KeyLease,
     /// Announces this node's progress.
     Progress,
-    /// Sends the last statement again, in case it was lost.
-    StatementRepeat,
+    /// Sends the last vote vector again, in case it was lost.
+    VoteVectorRepeat,
     /// Repeats the probes that lack an answer.
     Probe,
     /// Sends the master's primary the certificates that it lacks.
@@ -38,7 +38,7 @@ impl Timer {
             Self::Tick | Self::KeyLease => config.tick_interval,
             Self::GroupCommit => Duration::MAX,
             Self::Progress => config.progress_interval,
-            Self::StatementRepeat => Duration::from_millis(200),
+            Self::VoteVectorRepeat => Duration::from_millis(200),
             Self::Probe => Duration::from_millis(200),
             Self::Forwarding => Duration::from_millis(50),
             Self::LagReport | Self::LogCheck => Duration::from_secs(1),
@@ -56,7 +56,7 @@ impl TimerTable {
         let mut timers = Self([Duration::ZERO; TIMER_COUNT]);
         for timer in [
             Timer::GroupCommit,
-            Timer::StatementRepeat,
+            Timer::VoteVectorRepeat,
             Timer::Forwarding,
         ] {
             timers.restart(timer, config, Duration::ZERO);

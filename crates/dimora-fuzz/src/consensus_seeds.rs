@@ -16,7 +16,9 @@ struct Certificates {
 }
 
 fn build_certificates(proposal: &Arc<SignedProposal>) -> Certificates {
-    let statements: Vec<_> = (0..3).map(|node| build_statement(node, proposal)).collect();
+    let vote_vectors: Vec<_> = (0..3)
+        .map(|node| build_vote_vector(node, proposal))
+        .collect();
     let (instance, view, links) = (
         InstanceId::MASTER,
         View(1).into(),
@@ -25,12 +27,12 @@ fn build_certificates(proposal: &Arc<SignedProposal>) -> Certificates {
     let lane = LaneProof {
         lane: NodeId(0),
         tip: proposal.cut.0[0],
-        statement_indices: vec![0, 1, 2],
+        vote_vector_indices: vec![0, 1, 2],
         links: links.clone(),
     };
     let lock = Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        statements: statements.clone(),
+        vote_vectors: vote_vectors.clone(),
         links,
     });
     let view_change = ViewChange {
@@ -44,13 +46,13 @@ fn build_certificates(proposal: &Arc<SignedProposal>) -> Certificates {
         .collect();
     Certificates {
         cut: Arc::new(CutCertificate {
-            statements: statements.clone(),
+            vote_vectors: vote_vectors.clone(),
             lanes: vec![lane],
         }),
         view: Arc::new(ViewCertificate {
             instance,
             view: proposal.view,
-            statements,
+            vote_vectors,
         }),
         new_view: sign_as_node(
             1,
@@ -75,7 +77,10 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
         view,
         new_view,
     } = build_certificates(&block.proposal);
-    let (certificate, statement) = (receipts[0].certificate.clone(), lock.statements[0].clone());
+    let (certificate, vote_vector) = (
+        receipts[0].certificate.clone(),
+        lock.vote_vectors[0].clone(),
+    );
     let (tip, instance, progress) = (
         block.proposal.tip(),
         InstanceId::MASTER,
@@ -101,7 +106,7 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
     let mut messages: Vec<_> = sent.map(|envelope| envelope.message).collect();
     messages.extend([
         PeerMessage::Batch(block.batches[0].clone()),
-        PeerMessage::Statement(statement),
+        PeerMessage::VoteVector(vote_vector),
         PeerMessage::Proposal(block.proposal.clone()),
         PeerMessage::Reply(sign_as_node(0, certificate.header)),
         PeerMessage::CutCertificate(cut.clone()),
@@ -172,7 +177,7 @@ pub fn build_journal() -> Vec<JournalRecord> {
             lanes: vec![1; 4],
             instances: vec![Some(Rank::default()), None],
         },
-        JournalRecord::Statement(build_statement(3, &proposal)),
+        JournalRecord::VoteVector(build_vote_vector(3, &proposal)),
         JournalRecord::Proposal(proposal),
         JournalRecord::Lock(lock),
         JournalRecord::ViewCertificate(view),

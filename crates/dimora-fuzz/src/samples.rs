@@ -320,8 +320,8 @@ pub fn certify_header(header: BlockHeader) -> Arc<BlockCertificate> {
     })
 }
 
-/// Returns `node`'s statement that acks `proposal`'s cut and votes for it in both phases.
-pub fn build_statement(node: u8, proposal: &SignedProposal) -> Arc<SignedStatement> {
+/// Returns `node`'s vote vector that acks `proposal`'s cut and votes for it in both phases.
+pub fn build_vote_vector(node: u8, proposal: &SignedProposal) -> Arc<SignedVoteVector> {
     let acks = proposal.cut.0.iter().map(|tip| Ack {
         stored: *tip,
         verified_height: tip.height,
@@ -338,7 +338,7 @@ pub fn build_statement(node: u8, proposal: &SignedProposal) -> Arc<SignedStateme
     ];
     sign_as_node(
         node,
-        Statement {
+        VoteVector {
             sequence: 1,
             acks: acks.collect(),
             votes,

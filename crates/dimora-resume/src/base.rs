@@ -116,11 +116,11 @@ impl Pool {
         Some(chain)
     }
 
-    /// Returns the nodes whose disk is intact, and holds a statement as new as any that a peer has of it.
+    /// Returns the nodes whose disk is intact, and holds a vote vector as new as any that a peer has of it.
     pub(crate) fn list_current_nodes(&self) -> BTreeSet<NodeId> {
         let get_sequence = |report: &DiskReport, node| {
-            let certified = report.locks.iter().flat_map(|lock| &lock.statements);
-            (report.statements.iter().chain(certified))
+            let certified = report.locks.iter().flat_map(|lock| &lock.vote_vectors);
+            (report.vote_vectors.iter().chain(certified))
                 .filter(|it| it.signer() == node && it.verify(&self.committee))
                 .map(|it| it.sequence)
                 .max()

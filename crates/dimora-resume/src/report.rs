@@ -10,7 +10,7 @@ use dimora_consensus::JournalRecord;
 use dimora_storage::SurvivingCopy;
 use dimora_types::{
     BlockCertificate, ClusterFile, Committee, Height, NodeId, ProposalCertificate, Reply,
-    SecretKey, Signable, Signed, SignedBatch, SignedProposal, SignedStatement, admit_certificate,
+    SecretKey, Signable, Signed, SignedBatch, SignedProposal, SignedVoteVector, admit_certificate,
     decode, encode,
 };
 
@@ -39,7 +39,7 @@ pub struct DiskReport {
     pub voted_proposals: Vec<Arc<SignedProposal>>,
     pub locks: Vec<Arc<ProposalCertificate>>,
     /// The newest one of each node, which shows whether that node's disk is an old copy.
-    pub statements: Vec<Arc<SignedStatement>>,
+    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
     pub batches: Vec<Arc<SignedBatch>>,
 }
 
@@ -125,10 +125,10 @@ impl DiskReport {
             JournalRecord::NewView(new_view) => self
                 .voted_proposals
                 .extend(new_view.base.iter().map(|it| it.proposal.clone())),
-            JournalRecord::Statement(statement) => {
-                self.statements
-                    .retain(|it| it.signer() != statement.signer());
-                self.statements.push(statement);
+            JournalRecord::VoteVector(vote_vector) => {
+                self.vote_vectors
+                    .retain(|it| it.signer() != vote_vector.signer());
+                self.vote_vectors.push(vote_vector);
             }
             JournalRecord::DataLost => self.is_intact = false,
             _ => {}

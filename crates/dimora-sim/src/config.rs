@@ -101,8 +101,8 @@ impl SimulationConfig {
         }
     }
 
-    /// Sends statements, batches and proposals at most once per `interval`. The cost of a run is
-    /// about proportional to the number of statements.
+    /// Sends vote vectors, batches and proposals at most once per `interval`. The cost of a run is
+    /// about proportional to the number of vote vectors.
     pub fn with_interval(mut self, interval: Duration) -> Self {
         self.poll_delay = interval / 8;
         let consensus = &mut self.consensus;

@@ -24,7 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const BANK_COUNT: u32 = 2400;
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
 const NODE_COUNT: u8 = 13;
-/// About the size of one statement and one proposal.
+/// About the size of one vote vector and one proposal.
 const JOURNAL_RECORD_BYTES: usize = 1600;
 
 #[derive(Parser)]

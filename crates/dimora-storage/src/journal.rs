@@ -1,7 +1,7 @@
 //! The consensus journal: one file of opaque records, appended to or replaced atomically.
 //!
 //! Each commit is one LZ4 block, since votes repeat the same digests and certificates the same
-//! statements. A replacement overwrites the file before last under a new salt, which invalidates
+//! vote vectors. A replacement overwrites the file before last under a new salt, which invalidates
 //! its old content. Allocating and freeing its blocks instead would stall every sync on the device.
 
 use std::io;

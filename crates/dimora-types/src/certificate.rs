@@ -1,4 +1,4 @@
-//! Certificates: statements from a quorum, with the links that tie their tips to one element.
+//! Certificates: vote vectors from a quorum, with the links that tie their tips to one element.
 
 use std::sync::Arc;
 
@@ -11,12 +11,12 @@ use crate::ids::{InstanceId, InstanceView, NodeId};
 use crate::limits::MAX_NODE_COUNT;
 use crate::proposal::SignedProposal;
 use crate::signed::has_distinct_signers;
-use crate::statement::{Ack, Phase, SignedStatement};
+use crate::vote_vector::{Ack, Phase, SignedVoteVector};
 
 pub const MAX_LINK_COUNT: usize = 1536;
 /// A lane that is changing its epoch has a proof in each of the two.
 const MAX_LANE_PROOF_COUNT: usize = 2 * MAX_NODE_COUNT;
-const MAX_CUT_STATEMENT_COUNT: usize = MAX_LANE_PROOF_COUNT * MAX_NODE_COUNT;
+const MAX_CUT_VOTE_VECTOR_COUNT: usize = MAX_LANE_PROOF_COUNT * MAX_NODE_COUNT;
 
 /// Returns true if `links` are exactly the chain from `tip` to the highest of `votes`, and every
 /// vote lies on it. Nodes store and forward certificates, so an unused link is not tolerated.
@@ -36,12 +36,12 @@ fn verify_descent(tip: Tip, links: &[Link], votes: impl Iterator<Item = Option<T
 }
 
 fn is_quorum<'a>(
-    mut statements: impl Iterator<Item = &'a Arc<SignedStatement>> + Clone,
+    mut vote_vectors: impl Iterator<Item = &'a Arc<SignedVoteVector>> + Clone,
     committee: &Committee,
 ) -> bool {
-    let signers = statements.clone().map(|statement| statement.signer());
+    let signers = vote_vectors.clone().map(|vote_vector| vote_vector.signer());
     has_distinct_signers(signers, committee.quorum())
-        && statements.all(|statement| statement.is_authentic(committee))
+        && vote_vectors.all(|vote_vector| vote_vector.is_authentic(committee))
 }
 
 /// Proves that a quorum has voted for `proposal` or a descendant, in the proposal's own view.
@@ -49,20 +49,20 @@ fn is_quorum<'a>(
 pub struct ProposalCertificate {
     pub proposal: Arc<SignedProposal>,
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub statements: Vec<Arc<SignedStatement>>,
+    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
     #[borsh(deserialize_with = "decode_list::<MAX_LINK_COUNT, _>")]
     pub links: Vec<Link>,
 }
 
 impl ProposalCertificate {
     pub fn verify(&self, phase: Phase, committee: &Committee) -> bool {
-        let votes = self.statements.iter().map(|statement| {
-            let votes = statement.votes.get(self.proposal.instance.index())?;
+        let votes = self.vote_vectors.iter().map(|vote_vector| {
+            let votes = vote_vector.votes.get(self.proposal.instance.index())?;
             (votes.view == self.proposal.view).then(|| votes.get_tip(phase))
         });
         verify_descent(self.proposal.tip(), &self.links, votes)
             && self.proposal.is_authentic(committee)
-            && is_quorum(self.statements.iter(), committee)
+            && is_quorum(self.vote_vectors.iter(), committee)
     }
 }
 
@@ -72,24 +72,24 @@ pub struct ViewCertificate {
     pub instance: InstanceId,
     pub view: InstanceView,
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub statements: Vec<Arc<SignedStatement>>,
+    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
 }
 
 impl ViewCertificate {
     pub fn verify(&self, committee: &Committee) -> bool {
-        let is_support = |statement: &Arc<SignedStatement>| {
-            let votes = statement.votes.get(self.instance.index());
+        let is_support = |vote_vector: &Arc<SignedVoteVector>| {
+            let votes = vote_vector.votes.get(self.instance.index());
             votes.is_some_and(|votes| votes.voted_view >= self.view)
         };
-        self.statements.iter().all(is_support) && is_quorum(self.statements.iter(), committee)
+        self.vote_vectors.iter().all(is_support) && is_quorum(self.vote_vectors.iter(), committee)
     }
 }
 
-/// Proves tips of several lanes certified. The lanes share their statements.
+/// Proves tips of several lanes certified. The lanes share their vote vectors.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct CutCertificate {
-    #[borsh(deserialize_with = "decode_list::<MAX_CUT_STATEMENT_COUNT, _>")]
-    pub statements: Vec<Arc<SignedStatement>>,
+    #[borsh(deserialize_with = "decode_list::<MAX_CUT_VOTE_VECTOR_COUNT, _>")]
+    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
     #[borsh(deserialize_with = "decode_list::<MAX_LANE_PROOF_COUNT, _>")]
     pub lanes: Vec<LaneProof>,
 }
@@ -99,9 +99,9 @@ pub struct CutCertificate {
 pub struct LaneProof {
     pub lane: NodeId,
     pub tip: Tip,
-    /// Indices into [`CutCertificate::statements`].
+    /// Indices into [`CutCertificate::vote_vectors`].
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
-    pub statement_indices: Vec<u16>,
+    pub vote_vector_indices: Vec<u16>,
     /// In ascending order. Those up to `tip` name its ancestors, which are certified with it.
     #[borsh(deserialize_with = "decode_list::<MAX_LINK_COUNT, _>")]
     pub links: Vec<Link>,
@@ -119,26 +119,26 @@ impl LaneProof {
 }
 
 impl CutCertificate {
-    /// Returns the statements that `proof` names, or `None` if an index is out of range.
-    pub fn get_statements(&self, proof: &LaneProof) -> Option<Vec<Arc<SignedStatement>>> {
-        let indices = proof.statement_indices.iter();
+    /// Returns the vote vectors that `proof` names, or `None` if an index is out of range.
+    pub fn get_vote_vectors(&self, proof: &LaneProof) -> Option<Vec<Arc<SignedVoteVector>>> {
+        let indices = proof.vote_vector_indices.iter();
         indices
-            .map(|index| self.statements.get(usize::from(*index)).cloned())
+            .map(|index| self.vote_vectors.get(usize::from(*index)).cloned())
             .collect()
     }
 
     pub fn verify_lane(&self, proof: &LaneProof, committee: &Committee) -> bool {
-        let Some(statements) = self.get_statements(proof) else {
+        let Some(vote_vectors) = self.get_vote_vectors(proof) else {
             return false;
         };
-        let acks = statements
+        let acks = vote_vectors
             .iter()
-            .map(|statement| statement.acks.get(proof.lane.index()));
+            .map(|vote_vector| vote_vector.acks.get(proof.lane.index()));
         let is_verifier = |ack: &&Ack| ack.verified_height >= proof.tip.height;
         let verifier_count = acks.clone().flatten().filter(is_verifier).count();
         let votes = acks.map(|ack| Some(ack?.stored));
         verify_descent(proof.tip, proof.get_descendant_links(), votes)
             && verifier_count >= committee.weak_quorum()
-            && is_quorum(statements.iter(), committee)
+            && is_quorum(vote_vectors.iter(), committee)
     }
 }

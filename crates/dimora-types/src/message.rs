@@ -22,8 +22,8 @@ use crate::proposal::SignedProposal;
 use crate::service_status::ServiceStatus;
 use crate::signed::Signed;
 use crate::state_transfer::{RequestKeys, StateRequest, StateResponse};
-use crate::statement::SignedStatement;
 use crate::view_change::{NewView, ViewChange};
+use crate::vote_vector::SignedVoteVector;
 
 /// The limit on one [`Fetch::Tips`]. It covers a round trip of proposals in f lanes.
 pub const MAX_FETCHED_TIP_COUNT: usize = 64;
@@ -31,7 +31,7 @@ pub const MAX_FETCHED_TIP_COUNT: usize = 64;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Batch(Arc<SignedBatch>),
-    Statement(Arc<SignedStatement>),
+    VoteVector(Arc<SignedVoteVector>),
     Proposal(Arc<SignedProposal>),
     Reply(Arc<Reply>),
     Progress(Arc<Progress>),
@@ -227,10 +227,10 @@ impl BatchFilter {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ProbeResponse {
     pub nonce: u128,
-    /// The newest statement of the asking node that the responder holds, alone or in a certificate.
-    pub newest_statement: Option<Arc<SignedStatement>>,
-    /// The responder's own newest statement, unless it is recovering too.
-    pub own_statement: Option<Arc<SignedStatement>>,
+    /// The newest vote vector of the asking node that the responder holds, alone or in a certificate.
+    pub newest_vote_vector: Option<Arc<SignedVoteVector>>,
+    /// The responder's own newest vote vector, unless it is recovering too.
+    pub own_vote_vector: Option<Arc<SignedVoteVector>>,
     /// The responder's highest prepare certificate of each instance that has one.
     #[borsh(deserialize_with = "decode_list::<MAX_INSTANCE_COUNT, _>")]
     pub locks: Vec<Arc<ProposalCertificate>>,

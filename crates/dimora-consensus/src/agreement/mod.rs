@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Height, InstanceId, InstanceView, SignedProposal, SignedStatement, Statement, Tip, View,
+    Height, InstanceId, InstanceView, SignedProposal, SignedVoteVector, Tip, View, VoteVector,
 };
 
 use crate::api::CutPolicy;
@@ -41,7 +41,7 @@ pub struct Agreement {
     accepted_times: AcceptedTimes,
     /// The last master proposal that counts for the watchdog (W1).
     counted_tip: Tip,
-    /// Set when a statement has voted for a view beyond this node's.
+    /// Set when a vote vector has voted for a view beyond this node's.
     has_new_view_votes: bool,
     /// When each instance next sends its view change.
     view_change_deadlines: Vec<Duration>,
@@ -52,15 +52,15 @@ pub struct Agreement {
 }
 
 impl Agreement {
-    /// `binding` is the last statement in this node's journal.
+    /// `binding` is the last vote vector in this node's journal.
     pub fn new(
         env: &Environment,
-        binding: Option<&Statement>,
+        binding: Option<&VoteVector>,
         cut_policy: Option<Box<dyn CutPolicy>>,
     ) -> Self {
         let instance_count = env.committee.instance_count();
         let instances = env.committee.instances().map(|id| {
-            let votes = binding.map(|statement| statement.votes[id.index()]);
+            let votes = binding.map(|vote_vector| vote_vector.votes[id.index()]);
             Instance::new(
                 id,
                 env.committee.clone(),
@@ -111,9 +111,9 @@ impl Agreement {
         self.counted_tip
     }
 
-    pub fn record_votes(&mut self, statement: &Arc<SignedStatement>) {
-        for (instance, votes) in self.instances.iter_mut().zip(&statement.votes) {
-            instance.record_votes(statement);
+    pub fn record_votes(&mut self, vote_vector: &Arc<SignedVoteVector>) {
+        for (instance, votes) in self.instances.iter_mut().zip(&vote_vector.votes) {
+            instance.record_votes(vote_vector);
             self.has_new_view_votes |= votes.voted_view > instance.view();
         }
     }

@@ -104,8 +104,8 @@ impl Agreement {
 
     /// Counts the votes that arrived before the instance had a chain in its view.
     pub(super) fn recount_votes(&mut self, id: InstanceId, peers: &Peers) {
-        for statement in peers.get_statements() {
-            self.instances[id.index()].record_votes(statement);
+        for vote_vector in peers.get_vote_vectors() {
+            self.instances[id.index()].record_votes(vote_vector);
         }
     }
 }

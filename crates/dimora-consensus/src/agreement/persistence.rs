@@ -7,7 +7,7 @@ use crate::environment::Environment;
 use crate::journal::JournalRecord;
 
 impl Agreement {
-    /// Returns the records that must be durable before the next statement is sent.
+    /// Returns the records that must be durable before the next vote vector is sent.
     pub fn take_journal_records(&mut self) -> impl Iterator<Item = JournalRecord> {
         self.instances
             .iter_mut()
@@ -46,7 +46,7 @@ impl Agreement {
         }
         for lock in locks {
             let instance = &mut self.instances[lock.proposal.instance.index()];
-            // A node that signs no statements journals its locks without its view.
+            // A node that signs no vote vectors journals its locks without its view.
             if lock.proposal.view > instance.view() {
                 instance.enter_view(lock.proposal.view, env.uptime());
             }

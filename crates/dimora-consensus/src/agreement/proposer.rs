@@ -20,8 +20,8 @@ const MAX_SYNC_LEAD: Duration = Duration::from_secs(9);
 /// What the other components contribute to the timing of a proposal.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ProposalPacing {
-    /// Unchecked statements may certify a batch, so they count as something to propose.
-    pub has_unchecked_statements: bool,
+    /// Unchecked vote vectors may certify a batch, so they count as something to propose.
+    pub has_unchecked_vote_vectors: bool,
     /// The least time between two master proposals, if that exceeds the configured interval (W1).
     pub master_interval: Duration,
     /// How long a proposal will wait for its group commit.
@@ -63,7 +63,7 @@ impl Proposer {
         let (parent, cut) = instance.get_proposal_parent()?;
         let mut pairs = lanes.iter().zip(&cut.0);
         let has_work = pairs.any(|(lane, tip)| lane.certified().height > tip.height)
-            || pacing.has_unchecked_statements
+            || pacing.has_unchecked_vote_vectors
             || instance.get_required_heights(parent.height).is_some()
             || env.are_heartbeats_requested;
         let interval = get_interval(env, instance.id(), pacing);

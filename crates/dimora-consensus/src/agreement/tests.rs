@@ -2,7 +2,7 @@ use dimora_types::{Cut, NodeId, Proof, Proposal, RuleVersion, Timestamp};
 
 use super::*;
 use crate::notice::{Notice, Notices};
-use crate::testing::{create_environment, create_peers, sign_as, sign_statement};
+use crate::testing::{create_environment, create_peers, sign_as, sign_vote_vector};
 
 struct Fixture {
     env: Environment,
@@ -26,11 +26,11 @@ impl Fixture {
     }
 
     fn record_view_vote(&mut self, voter: u8, view: View) {
-        let statement = sign_statement(&self.env, NodeId(voter), |it| {
+        let vote_vector = sign_vote_vector(&self.env, NodeId(voter), |it| {
             it.votes[0].voted_view = view.into()
         });
-        self.agreement.record_votes(&statement);
-        self.peers.record_statement(statement);
+        self.agreement.record_votes(&vote_vector);
+        self.peers.record_vote_vector(vote_vector);
         let Self {
             env, lanes, peers, ..
         } = self;

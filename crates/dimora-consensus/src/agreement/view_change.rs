@@ -114,7 +114,7 @@ pub(super) fn get_repeat_interval(peers: &Peers) -> Duration {
 /// Returns true if 2f peers have entered the view of `instance` or a later one. Only then may this node
 /// promise to leave the earlier views, since a recovery learns of that promise from them.
 fn has_quorum_entered(env: &Environment, instance: &Instance, peers: &Peers) -> bool {
-    let entered = peers.get_statements().filter(|it| {
+    let entered = peers.get_vote_vectors().filter(|it| {
         it.signer() != env.node && it.votes[instance.id().index()].view >= instance.view()
     });
     entered.count() + 1 >= env.committee.quorum()

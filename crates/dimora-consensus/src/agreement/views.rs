@@ -23,7 +23,7 @@ impl Agreement {
     ) -> bool {
         let is_new = self.instances[id.index()].vote_for_view(view);
         if is_new {
-            outbox.request_statement();
+            outbox.request_vote_vector();
         }
         is_new
     }
@@ -59,14 +59,14 @@ impl Agreement {
         peers: &Peers,
         outbox: &mut Outbox,
     ) -> Notices {
-        // A stored statement's key may have been revoked since, and would invalidate the certificate.
-        let list_statements = || {
+        // A stored vote vector's key may have been revoked since, and would invalidate the certificate.
+        let list_vote_vectors = || {
             peers
-                .get_statements()
+                .get_vote_vectors()
                 .filter(|it| it.verify(&env.committee))
         };
         let find_view = |vote_count| {
-            let votes = list_statements().map(|it| it.votes[id.index()].voted_view);
+            let votes = list_vote_vectors().map(|it| it.votes[id.index()].voted_view);
             let view = find_nth_highest(votes, vote_count).unwrap_or_default();
             if id.is_master() {
                 view.master.into()
@@ -86,11 +86,11 @@ impl Agreement {
         if view <= current {
             return Notices::none();
         }
-        let statements = list_statements().filter(|it| it.votes[id.index()].voted_view >= view);
+        let vote_vectors = list_vote_vectors().filter(|it| it.votes[id.index()].voted_view >= view);
         let certificate = ViewCertificate {
             instance: id,
             view,
-            statements: statements.cloned().collect(),
+            vote_vectors: vote_vectors.cloned().collect(),
         };
         self.adopt_view_certificate(env, Arc::new(certificate), outbox)
     }
@@ -143,7 +143,7 @@ impl Agreement {
         }
         instance.enter_view(view, env.uptime());
         self.view_change_deadlines[id.index()] = env.uptime();
-        outbox.request_statement();
+        outbox.request_vote_vector();
         outbox.report(Event::ViewEntered {
             instance: id,
             view,

@@ -139,12 +139,12 @@ impl Agreement {
         for phase in [Phase::Prepare, Phase::Commit] {
             let instance = &self.instances[id.index()];
             let view = instance.view().master;
-            let is_counted = |statement: &_| {
+            let is_counted = |vote_vector: &_| {
                 !id.is_master()
                     || phase == Phase::Commit
                     || peers
                         .key_lease()
-                        .admits_prepare(statement, view, &env.committee)
+                        .admits_prepare(vote_vector, view, &env.committee)
             };
             if let Some(certificate) = instance.form_certificate(phase, is_counted) {
                 notices.append(self.adopt_certificate(phase, certificate));

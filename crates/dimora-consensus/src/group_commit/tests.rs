@@ -27,10 +27,10 @@ impl Fixture {
         }
     }
 
-    fn get_deadline(&self, may_sign_statements: bool) -> Option<Duration> {
+    fn get_deadline(&self, may_sign_vote_vectors: bool) -> Option<Duration> {
         let work = PendingWork {
-            may_sign_statements,
-            has_unchecked_statements: false,
+            may_sign_vote_vectors,
+            has_unchecked_vote_vectors: false,
             master_proposal_at: None,
             find_paced_work: || None,
             pacing_delay: Duration::ZERO,

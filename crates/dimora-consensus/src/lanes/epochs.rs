@@ -36,10 +36,10 @@ impl Lanes {
                 may_follow_owner(lane, owner, peers)
             };
             if is_requested && env.is_voting() && lane.ack_next_origin() {
-                outbox.request_statement();
+                outbox.request_vote_vector();
             }
-            lane.certify_next_origin(peers.get_statements(), &env.committee);
-            if lane.is_epoch_ending(peers.get_statements(), &env.committee) {
+            lane.certify_next_origin(peers.get_vote_vectors(), &env.committee);
+            if lane.is_epoch_ending(peers.get_vote_vectors(), &env.committee) {
                 notices.push(Notice::EpochEnding(owner));
             }
         }
@@ -50,8 +50,8 @@ impl Lanes {
     fn check_own_epoch(&mut self, env: &Environment, peers: &Peers) -> bool {
         let lane = &self.lanes[env.node.index()];
         let certified_height = lane.certified().height;
-        let has_conflict = (peers.get_statements())
-            .any(|statement| lane.conflicts_with(statement.acks[env.node.index()].stored));
+        let has_conflict = (peers.get_vote_vectors())
+            .any(|vote_vector| lane.conflicts_with(vote_vector.acks[env.node.index()].stored));
         let has_floor_ahead = (peers.get_responsive(env.uptime()))
             .any(|(_, progress)| progress.heartbeat_lanes.contains(&env.node));
         let is_blocked = env.has_quorum
@@ -69,8 +69,8 @@ impl Lanes {
 /// Without the second condition an owner could abandon a batch on which resends have waited for seconds.
 fn may_follow_owner(lane: &Lane, owner: NodeId, peers: &Peers) -> bool {
     let owner_ack = peers[owner]
-        .statement()
-        .map(|statement| statement.acks[owner.index()].stored);
+        .vote_vector()
+        .map(|vote_vector| vote_vector.acks[owner.index()].stored);
     lane.certified().height <= lane.committed_height()
         && owner_ack.is_some()
         && owner_ack == lane.get_next_origin()

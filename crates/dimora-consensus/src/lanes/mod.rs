@@ -15,8 +15,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, CutCertificate, Height, NodeId, ProposalCertificate, SignedBatch, SignedStatement,
-    Statement,
+    Cut, CutCertificate, Height, NodeId, ProposalCertificate, SignedBatch, SignedVoteVector,
+    VoteVector,
 };
 
 use crate::environment::{Environment, MessageResult};
@@ -54,13 +54,15 @@ impl Lanes {
     pub fn new(
         env: &Environment,
         delivered: &Cut,
-        binding: Option<&Statement>,
-        shown: Option<&Statement>,
+        binding: Option<&VoteVector>,
+        shown: Option<&VoteVector>,
     ) -> Self {
         let node_count = env.committee.node_count();
         let lanes = env.committee.nodes().zip(&delivered.0).map(|(id, tip)| {
-            let get_ack = |statement: Option<&Statement>| {
-                statement.map(|it| it.acks[id.index()]).unwrap_or_default()
+            let get_ack = |vote_vector: Option<&VoteVector>| {
+                vote_vector
+                    .map(|it| it.acks[id.index()])
+                    .unwrap_or_default()
             };
             let mut lane = Lane::new(id, node_count, *tip, get_ack(binding), &env.config);
             lane.withhold_ack(get_ack(shown));
@@ -86,9 +88,9 @@ impl Lanes {
         self.iter().map(|lane| lane.certified().height).collect()
     }
 
-    pub fn record_acks(&mut self, statement: &Arc<SignedStatement>) {
+    pub fn record_acks(&mut self, vote_vector: &Arc<SignedVoteVector>) {
         for lane in &mut self.lanes {
-            lane.record_ack(statement);
+            lane.record_ack(vote_vector);
         }
     }
 
@@ -99,10 +101,10 @@ impl Lanes {
         certificate: &CutCertificate,
         peers: &Peers,
     ) -> MessageResult {
-        let is_admitted = |statement: &_| {
+        let is_admitted = |vote_vector: &_| {
             peers
                 .key_lease()
-                .admits_statement(statement, &env.committee)
+                .admits_vote_vector(vote_vector, &env.committee)
         };
         lane::adopt_cut_certificate(&mut self.lanes, certificate, &env.committee, is_admitted)
     }
@@ -127,7 +129,7 @@ impl Lanes {
             }
             self.verifier.start_verification(env, owner, lane, outbox);
             if lane.advance_ack(&env.config, &mut outbox.writes_mut().batches) {
-                outbox.request_statement();
+                outbox.request_vote_vector();
             }
         }
         if has_certified {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use dimora_types::{
     BlockCertificate, Committee, InstanceId, KEY_LEASE_DURATION, KeyChanges, Progress,
-    ProposalCertificate, SignedStatement, View,
+    ProposalCertificate, SignedVoteVector, View,
 };
 
 use crate::environment::Environment;
@@ -89,10 +89,14 @@ impl KeyLease {
         self.is_complete() && self.are_revocations_confirmed
     }
 
-    /// Returns true if the authentic `statement` may count in a lane or an instance.
-    pub fn admits_statement(&self, statement: &SignedStatement, committee: &Committee) -> bool {
-        self.confirmed_views[statement.signer().index()].is_some()
-            && (self.are_revocations_confirmed || !statement.is_under_retiring_key(committee))
+    /// Returns true if the authentic `vote_vector` may count in a lane or an instance.
+    pub fn admits_vote_vector(
+        &self,
+        vote_vector: &SignedVoteVector,
+        committee: &Committee,
+    ) -> bool {
+        self.confirmed_views[vote_vector.signer().index()].is_some()
+            && (self.are_revocations_confirmed || !vote_vector.is_under_retiring_key(committee))
     }
 
     /// Returns true if the valid `certificate` may prove a block.
@@ -103,23 +107,23 @@ impl KeyLease {
         })
     }
 
-    /// Returns true if `statement` may count in a master lock of `view`. The ledger revokes a key only in a
+    /// Returns true if `vote_vector` may count in a master lock of `view`. The ledger revokes a key only in a
     /// later view than it replaces it, so a confirmation from before `view` can miss both.
     pub fn admits_prepare(
         &self,
-        statement: &SignedStatement,
+        vote_vector: &SignedVoteVector,
         view: View,
         committee: &Committee,
     ) -> bool {
-        self.confirmed_views[statement.signer().index()] >= Some(view)
-            && statement.verify_under_current_key(committee)
+        self.confirmed_views[vote_vector.signer().index()] >= Some(view)
+            && vote_vector.verify_under_current_key(committee)
     }
 
-    /// Returns true if the valid `lock` is a backup's, or each of its statements counts.
+    /// Returns true if the valid `lock` is a backup's, or each of its vote vectors counts.
     pub fn admits_lock(&self, lock: &ProposalCertificate, committee: &Committee) -> bool {
         let view = lock.proposal.view.master;
         !lock.proposal.instance.is_master()
-            || (lock.statements.iter()).all(|it| self.admits_prepare(it, view, committee))
+            || (lock.vote_vectors.iter()).all(|it| self.admits_prepare(it, view, committee))
     }
 }
 

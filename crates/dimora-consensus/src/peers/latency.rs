@@ -83,7 +83,7 @@ impl Peers {
         peer.get_progress(env.uptime()).map(|_| delay)
     }
 
-    /// Returns the least time between two statements to `node`.
+    /// Returns the least time between two vote vectors to `node`.
     pub fn get_vote_interval(&self, env: &Environment, node: NodeId) -> Duration {
         let delay = self.measure_queue_delay(env, node).unwrap_or_default();
         self.queues.get_vote_interval(delay)
@@ -116,7 +116,7 @@ impl Peers {
         let estimate_time = |get_round_trip: fn(&Peer) -> Duration| {
             let times = self.peers.iter().filter_map(|peer| {
                 peer.get_progress(env.uptime())?;
-                let ack = peer.statement()?.acks[env.node.index()];
+                let ack = peer.vote_vector()?.acks[env.node.index()];
                 let syncs = peer.sync.get_baseline().saturating_mul(2);
                 (ack.stored.height >= delivered_height)
                     .then(|| syncs.saturating_add(get_round_trip(peer)))

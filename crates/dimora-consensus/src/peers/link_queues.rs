@@ -90,13 +90,13 @@ impl LinkQueues {
         BATCH_QUEUE_DELAY * u32::from(self.is_congested())
     }
 
-    /// Returns the least time between two statements on a link whose own queue is `link_delay`.
+    /// Returns the least time between two vote vectors on a link whose own queue is `link_delay`.
     pub fn get_vote_interval(&self, link_delay: Duration) -> Duration {
         let has_shared_queue = self.is_congested() || !self.delay.is_zero();
         (link_delay / PACING_DIVISOR).min(MAX_PACING_DELAY) * u32::from(has_shared_queue)
     }
 
-    /// Returns how much longer group commits wait, so that fewer statements, proposals and batches
+    /// Returns how much longer group commits wait, so that fewer vote vectors, proposals and batches
     /// carry the same requests.
     pub fn get_pacing_delay(&self) -> Duration {
         (self.delay / PACING_DIVISOR).min(MAX_PACING_DELAY)

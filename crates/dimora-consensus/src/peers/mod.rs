@@ -14,7 +14,7 @@ use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Committee, NodeId, Progress, SignedStatement};
+use dimora_types::{Committee, NodeId, Progress, SignedVoteVector};
 
 use crate::api::Event;
 use crate::environment::{Environment, MessageResult};
@@ -25,7 +25,7 @@ pub use latency::CertificationTime;
 use link_queues::LinkQueues;
 pub use peer::Peer;
 
-/// One entry per node. This node's own entry holds only its statement and its syncs.
+/// One entry per node. This node's own entry holds only its vote vector and its syncs.
 #[derive(Debug)]
 pub struct Peers {
     peers: Vec<Peer>,
@@ -55,8 +55,8 @@ impl Peers {
         peers.map(|(index, peer)| (NodeId(index as u8), peer))
     }
 
-    pub fn get_statements(&self) -> impl Iterator<Item = &Arc<SignedStatement>> {
-        self.peers.iter().filter_map(Peer::statement)
+    pub fn get_vote_vectors(&self) -> impl Iterator<Item = &Arc<SignedVoteVector>> {
+        self.peers.iter().filter_map(Peer::vote_vector)
     }
 
     /// Returns the responsive peers, each with its newest announcement.
@@ -92,9 +92,9 @@ impl Peers {
         self.peers[node.index()].is_connected = is_connected;
     }
 
-    pub fn record_statement(&mut self, statement: Arc<SignedStatement>) {
-        let signer = statement.signer();
-        self.peers[signer.index()].statement = Some(statement);
+    pub fn record_vote_vector(&mut self, vote_vector: Arc<SignedVoteVector>) {
+        let signer = vote_vector.signer();
+        self.peers[signer.index()].vote_vector = Some(vote_vector);
     }
 
     /// Must precede every use of `progress`, whose lists are indexed by lane and by instance.

@@ -1,9 +1,9 @@
-//! What this node knows about one node: its newest statement, its progress, its clock and its delays.
+//! What this node knows about one node: its newest vote vector, its progress, its clock and its delays.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{NodeId, Progress, Role, SignedStatement, Timestamp};
+use dimora_types::{NodeId, Progress, Role, SignedVoteVector, Timestamp};
 use dimora_watchdog::limits::COOLDOWN;
 
 use super::clocks::MAX_SKEW;
@@ -26,7 +26,7 @@ const HEARTBEAT_DIVISOR: u32 = 50;
 #[derive(Debug, Default)]
 pub struct Peer {
     pub(super) is_connected: bool,
-    pub(super) statement: Option<Arc<SignedStatement>>,
+    pub(super) vote_vector: Option<Arc<SignedVoteVector>>,
     /// The newest announcement, and the uptime at which it arrived.
     progress: Option<(Arc<Progress>, Duration)>,
     pub(super) invalid_message_count: u64,
@@ -46,9 +46,9 @@ impl Peer {
         self.is_connected
     }
 
-    /// The newest statement that has been counted.
-    pub fn statement(&self) -> Option<&Arc<SignedStatement>> {
-        self.statement.as_ref()
+    /// The newest vote vector that has been counted.
+    pub fn vote_vector(&self) -> Option<&Arc<SignedVoteVector>> {
+        self.vote_vector.as_ref()
     }
 
     /// Returns the shortest of the node's recent group commits.

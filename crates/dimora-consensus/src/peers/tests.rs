@@ -2,7 +2,7 @@ use dimora_types::KEY_LEASE_DURATION;
 
 use super::*;
 use crate::testing::{
-    create_environment, create_peers, from_ms, record_announcement, sign_statement,
+    create_environment, create_peers, from_ms, record_announcement, sign_vote_vector,
 };
 
 /// T2
@@ -10,15 +10,15 @@ use crate::testing::{
 fn key_stays_confirmed_against_f_claims_of_a_replacement_and_not_against_more() {
     let env = create_environment(NodeId(0), 7);
     let mut peers = create_peers(&env);
-    let statements = [5, 6].map(|signer| sign_statement(&env, NodeId(signer), |_| {}));
+    let vote_vectors = [5, 6].map(|signer| sign_vote_vector(&env, NodeId(signer), |_| {}));
     for (claimant, is_confirmed) in [(1, true), (2, true), (3, false)] {
         record_announcement(&env, NodeId(claimant), &mut peers, |progress| {
             progress.key_changes.replaced_counts[6] = 1;
         });
         peers.update_key_lease(&env);
-        let admits_statement = |it| peers.key_lease().admits_statement(it, &env.committee);
-        assert!(admits_statement(&statements[0]));
-        assert_eq!(admits_statement(&statements[1]), is_confirmed);
+        let admits_vote_vector = |it| peers.key_lease().admits_vote_vector(it, &env.committee);
+        assert!(admits_vote_vector(&vote_vectors[0]));
+        assert_eq!(admits_vote_vector(&vote_vectors[1]), is_confirmed);
     }
 }
 

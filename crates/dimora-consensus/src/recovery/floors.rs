@@ -47,18 +47,18 @@ impl Recovery {
         notices
     }
 
-    /// Sets the floors and returns true, once 2f+1 peers have answered with their statements.
+    /// Sets the floors and returns true, once 2f+1 peers have answered with their vote vectors.
     fn derive_floors(
         &mut self,
         env: &Environment,
         lanes: &mut Lanes,
         agreement: &mut Agreement,
     ) -> bool {
-        let statements = self
+        let vote_vectors = self
             .answers
             .values()
-            .filter_map(|it| it.floor_statement.as_ref());
-        let Some(spare_count) = statements
+            .filter_map(|it| it.floor_vote_vector.as_ref());
+        let Some(spare_count) = vote_vectors
             .clone()
             .count()
             .checked_sub(env.committee.quorum())
@@ -72,7 +72,7 @@ impl Recovery {
         // This node can have signed for a view only after 2f others had entered it, and every 2f+1 peers
         // include a correct one of those. Further answers lower a bound that a false one has raised.
         for id in env.committee.instances() {
-            let views = statements.clone().map(|it| it.votes[id.index()].view);
+            let views = vote_vectors.clone().map(|it| it.votes[id.index()].view);
             let view = find_nth_highest(views, spare_count + 1).unwrap_or_default();
             let floor = agreement.instances()[id.index()].vote_floor();
             if !self.has_floors || floor.is_none_or(|(floor_view, _)| floor_view != view) {

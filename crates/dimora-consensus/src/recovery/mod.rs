@@ -1,6 +1,6 @@
 //! Finds out at every start whether the disk is current, and rejoins safely if it is not.
 //!
-//! A node cannot tell an old disk from a current one, so it asks its peers for the newest statement
+//! A node cannot tell an old disk from a current one, so it asks its peers for the newest vote vector
 //! that it has signed (`probe.rs`). If it has lost data, it may have forgotten votes. It then signs
 //! nothing until the master has passed its floor (`floors.rs`).
 //!
@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{Height, NodeId, Role, SignedStatement};
+use dimora_types::{Height, NodeId, Role, SignedVoteVector};
 
 use crate::agreement::Agreement;
 use crate::environment::Environment;
@@ -30,9 +30,9 @@ use crate::peers::Peers;
 /// What one peer has answered to the probes of this start.
 #[derive(Debug, Default)]
 struct Answer {
-    /// The peer's own statement, if it came with a master lock that this node could adopt.
-    floor_statement: Option<Arc<SignedStatement>>,
-    /// The height up to which the peer's first statement acks this node's lane.
+    /// The peer's own vote vector, if it came with a master lock that this node could adopt.
+    floor_vote_vector: Option<Arc<SignedVoteVector>>,
+    /// The height up to which the peer's first vote vector acks this node's lane.
     acked_height: Option<Height>,
 }
 
@@ -41,7 +41,7 @@ pub struct Recovery {
     nonce: u128,
     /// Set if the driver has found the disk damaged.
     is_damaged: bool,
-    /// Set if the journal holds a statement of this node, or the operators have authorized this start.
+    /// Set if the journal holds a vote vector of this node, or the operators have authorized this start.
     is_founded: bool,
     /// The height of this node's own lane on its disk, at the start.
     stored_lane_height: Height,
@@ -60,7 +60,7 @@ pub struct Recovery {
     has_floors: bool,
     /// Since when only the floors of at most f other lanes have kept the node from voting.
     last_lanes_since: Option<Duration>,
-    /// Set from the passing of the floors until the checkpoint that holds them and a new statement is
+    /// Set from the passing of the floors until the checkpoint that holds them and a new vote vector is
     /// durable. A crash before that repeats the recovery, so the node must not yet count as voting.
     is_awaiting_checkpoint: bool,
     /// Set while that checkpoint is in flight.
@@ -86,8 +86,8 @@ impl Recovery {
         self.is_founded = true;
     }
 
-    /// Returns true if voting could start a second ledger. Of f+1 peers with a statement one is correct,
-    /// so the ledger was founded. A node that knows of its loss awaits the statements of 2f+1 anyway.
+    /// Returns true if voting could start a second ledger. Of f+1 peers with a vote vector one is correct,
+    /// so the ledger was founded. A node that knows of its loss awaits the vote vectors of 2f+1 anyway.
     pub fn is_awaiting_founding(&self, env: &Environment) -> bool {
         !self.is_founded
             && !self.has_lost_data
@@ -95,7 +95,7 @@ impl Recovery {
             && self.list_acked_heights().count() < env.committee.weak_quorum()
     }
 
-    /// Has one entry for each peer that has answered with a statement.
+    /// Has one entry for each peer that has answered with a vote vector.
     fn list_acked_heights(&self) -> impl Iterator<Item = Height> {
         self.answers
             .values()
@@ -111,11 +111,11 @@ impl Recovery {
     }
 
     /// A recovering node signs again just before the checkpoint that ends its recovery.
-    pub fn may_sign_statements(&self, env: &Environment) -> bool {
+    pub fn may_sign_vote_vectors(&self, env: &Environment) -> bool {
         env.may_sign_view_changes() || self.is_awaiting_checkpoint
     }
 
-    /// Call it at each tick. `stored_sequence` is that of this node's last statement.
+    /// Call it at each tick. `stored_sequence` is that of this node's last vote vector.
     pub fn advance(
         &mut self,
         env: &Environment,

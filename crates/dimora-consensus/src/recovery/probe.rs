@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{NodeId, PeerMessage, Phase, ProbeResponse, SignedStatement};
+use dimora_types::{NodeId, PeerMessage, Phase, ProbeResponse, SignedVoteVector};
 
 use super::Recovery;
 use crate::agreement::Instance;
@@ -24,15 +24,16 @@ impl Recovery {
         !self.is_probe_complete || self.has_lost_data
     }
 
-    /// Probes each peer that has not answered, or whose answer lacks a statement that this node needs.
+    /// Probes each peer that has not answered, or whose answer lacks a vote vector that this node needs.
     pub fn send_probes(&self, env: &Environment, outbox: &mut Outbox) {
         if !self.is_probing() {
             return;
         }
-        let needs_statements = self.has_lost_data || self.is_awaiting_founding(env);
+        let needs_vote_vectors = self.has_lost_data || self.is_awaiting_founding(env);
         for peer in env.committee.nodes().filter(|node| *node != env.node) {
             let answer = self.answers.get(&peer);
-            if answer.is_none_or(|answer| needs_statements && answer.floor_statement.is_none()) {
+            if answer.is_none_or(|answer| needs_vote_vectors && answer.floor_vote_vector.is_none())
+            {
                 let probe = PeerMessage::Probe { nonce: self.nonce };
                 outbox.send_now(Recipient::Node(peer), probe);
             }
@@ -51,13 +52,13 @@ impl Recovery {
             return Ok(false);
         }
         let all_keys = env.committee.with_all_keys();
-        let is_forged = |statement: &Option<Arc<SignedStatement>>, signer| {
-            (statement.iter()).any(|it| it.signer() != signer || !it.is_authentic(&all_keys))
+        let is_forged = |vote_vector: &Option<Arc<SignedVoteVector>>, signer| {
+            (vote_vector.iter()).any(|it| it.signer() != signer || !it.is_authentic(&all_keys))
         };
-        if is_forged(&response.newest_statement, env.node)
-            || is_forged(&response.own_statement, from)
+        if is_forged(&response.newest_vote_vector, env.node)
+            || is_forged(&response.own_vote_vector, from)
         {
-            return Err("probe response with an invalid statement");
+            return Err("probe response with an invalid vote vector");
         }
         Ok(true)
     }
@@ -77,34 +78,34 @@ impl Recovery {
                 && master.is_new_certificate(Phase::Prepare, &lock.proposal)
         });
         let answer = self.answers.entry(from).or_default();
-        if let Some(statement) = &response.own_statement {
-            let acked_height = statement.acks[env.node.index()].stored.height;
+        if let Some(vote_vector) = &response.own_vote_vector {
+            let acked_height = vote_vector.acks[env.node.index()].stored.height;
             answer.acked_height.get_or_insert(acked_height);
             if !lacks_master_lock {
-                answer.floor_statement.get_or_insert(statement.clone());
+                answer.floor_vote_vector.get_or_insert(vote_vector.clone());
             }
         }
-        match &response.newest_statement {
-            Some(statement) if statement.verify(&env.committee) => {
-                self.record_own_statement(env, statement, stored_sequence)
+        match &response.newest_vote_vector {
+            Some(vote_vector) if vote_vector.verify(&env.committee) => {
+                self.record_own_vote_vector(env, vote_vector, stored_sequence)
             }
             _ => Notices::none(),
         }
     }
 
-    fn record_own_statement(
+    fn record_own_vote_vector(
         &mut self,
         env: &Environment,
-        statement: &SignedStatement,
+        vote_vector: &SignedVoteVector,
         stored_sequence: u64,
     ) -> Notices {
-        self.peer_sequence = self.peer_sequence.max(statement.sequence);
-        if statement.verify_under_current_key(&env.committee) {
-            self.current_key_sequence = self.current_key_sequence.max(statement.sequence);
+        self.peer_sequence = self.peer_sequence.max(vote_vector.sequence);
+        if vote_vector.verify_under_current_key(&env.committee) {
+            self.current_key_sequence = self.current_key_sequence.max(vote_vector.sequence);
         }
         if self.peer_sequence > stored_sequence && !self.has_lost_data {
             self.has_lost_data = true;
-            // The peer may have forgotten that statement by the next start, so the loss is journaled now.
+            // The peer may have forgotten that vote vector by the next start, so the loss is journaled now.
             return Notice::RecoveryChanged.into();
         }
         Notices::none()

@@ -1,7 +1,7 @@
 use dimora_types::{Cut, ProbeResponse, View};
 
 use super::*;
-use crate::testing::{create_environment, create_peers, from_ms, sign_statement};
+use crate::testing::{create_environment, create_peers, from_ms, sign_vote_vector};
 
 const NONCE: u128 = 9;
 const STORED_SEQUENCE: u64 = 10;
@@ -31,8 +31,8 @@ impl Fixture {
         let Self { env, recovery, .. } = self;
         let mut response = ProbeResponse {
             nonce: NONCE,
-            newest_statement: None,
-            own_statement: None,
+            newest_vote_vector: None,
+            own_vote_vector: None,
             locks: Vec::new(),
         };
         edit(env, &mut response);
@@ -47,8 +47,9 @@ impl Fixture {
 
     fn record_voter_answer(&mut self, peer: u8, view: View) {
         self.record_answer(peer, |env, response| {
-            let statement = sign_statement(env, NodeId(peer), |it| it.votes[0].view = view.into());
-            response.own_statement = Some(statement);
+            let vote_vector =
+                sign_vote_vector(env, NodeId(peer), |it| it.votes[0].view = view.into());
+            response.own_vote_vector = Some(vote_vector);
         });
     }
 
@@ -89,7 +90,7 @@ fn intact_node_votes_after_2f_answers_and_a_wait_for_the_rest() {
 }
 
 #[test]
-fn one_newer_statement_shows_a_loss() {
+fn one_newer_vote_vector_shows_a_loss() {
     for (sequence, role) in [
         (STORED_SEQUENCE, None),
         (STORED_SEQUENCE + 1, Some(Role::Recovering)),
@@ -97,8 +98,8 @@ fn one_newer_statement_shows_a_loss() {
         let mut fixture = Fixture::new(false, true);
         (1..6).for_each(|peer| fixture.record_voter_answer(peer, View(0)));
         fixture.record_answer(6, |env, response| {
-            response.newest_statement =
-                Some(sign_statement(env, env.node, |it| it.sequence = sequence));
+            response.newest_vote_vector =
+                Some(sign_vote_vector(env, env.node, |it| it.sequence = sequence));
         });
         assert_eq!(fixture.advance_by(0), role);
     }

@@ -23,8 +23,8 @@ impl Replica {
         let get_proposal_deadline =
             move |instance| agreement.get_proposal_deadline(env, instance, pacing, &self.lanes);
         PendingWork {
-            may_sign_statements: self.recovery.may_sign_statements(env),
-            has_unchecked_statements: self.inbox.has_unchecked(),
+            may_sign_vote_vectors: self.recovery.may_sign_vote_vectors(env),
+            has_unchecked_vote_vectors: self.inbox.has_unchecked(),
             master_proposal_at: get_proposal_deadline(agreement.master()),
             find_paced_work: move || {
                 let backup_deadlines = agreement.backups().iter().filter_map(get_proposal_deadline);
@@ -37,14 +37,14 @@ impl Replica {
 
     fn get_proposal_pacing(&self) -> ProposalPacing {
         ProposalPacing {
-            has_unchecked_statements: self.inbox.has_unchecked(),
+            has_unchecked_vote_vectors: self.inbox.has_unchecked(),
             master_interval: self.replacement.get_proposal_interval(),
             sync_duration: self.committer.get_lasting_duration(),
         }
     }
 
     /// Batches and proposals are made just before the write, so that this node's own ack and vote for
-    /// them are in the same statement.
+    /// them are in the same vote vector.
     pub(super) fn start_group_commit(&mut self) {
         let work = self.find_pending_work();
         if !(self.committer).are_messages_due(&self.env, work, &self.outbox) {
@@ -58,7 +58,7 @@ impl Replica {
         }
         let mut records = self.outbox.take_journal_records();
         records.extend(self.agreement.take_journal_records());
-        self.sign_due_statement(&mut records);
+        self.sign_due_vote_vector(&mut records);
         if self.committer.is_checkpoint_due(&self.env) {
             let records = self.build_checkpoint();
             self.recovery.record_checkpoint();
@@ -92,8 +92,8 @@ impl Replica {
         ];
         records.extend(self.recovery.build_start_record());
         records.extend(self.replacement.build_proof_records(&self.agreement));
-        let statements = self.peers.get_statements().cloned();
-        records.extend(statements.map(JournalRecord::Statement));
+        let vote_vectors = self.peers.get_vote_vectors().cloned();
+        records.extend(vote_vectors.map(JournalRecord::VoteVector));
         records.extend(self.signer.build_withheld_record());
         records.extend(self.agreement.build_checkpoint());
         records

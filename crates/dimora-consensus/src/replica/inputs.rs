@@ -15,7 +15,7 @@ impl Replica {
         self.needs_advance |= !matches!(
             input,
             Input::Message {
-                message: PeerMessage::Statement(_)
+                message: PeerMessage::VoteVector(_)
                     | PeerMessage::Reply(_)
                     | PeerMessage::Progress(_),
                 ..

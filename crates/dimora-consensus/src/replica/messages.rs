@@ -40,7 +40,7 @@ impl Replica {
             PeerMessage::NewView(new_view) => {
                 return agreement.handle_new_view(env, new_view, &self.peers, outbox);
             }
-            PeerMessage::Statement(statement) => self.handle_statement(from, statement)?,
+            PeerMessage::VoteVector(vote_vector) => self.handle_vote_vector(from, vote_vector)?,
             PeerMessage::Reply(reply) => self.execution.handle_reply(env, from, reply, outbox)?,
             PeerMessage::Progress(progress) => self.handle_progress(from, progress)?,
             PeerMessage::CutCertificate(certificate) => {

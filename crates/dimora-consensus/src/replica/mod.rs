@@ -13,9 +13,9 @@ mod messages;
 mod notices;
 mod restore;
 mod role;
-mod statements;
 mod status;
 mod tick;
+mod vote_vectors;
 
 pub use inspection::{Inspection, TableSizes};
 
@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Committee, Height, NodeId, ReplicaStatus, SecretKey, SignedRequest, SignedStatement,
+    Committee, Height, NodeId, ReplicaStatus, SecretKey, SignedRequest, SignedVoteVector,
 };
 
 use crate::agreement::Agreement;
@@ -39,9 +39,9 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::recovery::Recovery;
 use crate::replacement::Replacement;
-use crate::statements::{StatementInbox, StatementRecipients, StatementSigner};
 use crate::sync::{FetchServer, Forwarder, Synchronizer};
 use crate::timers::{Timer, TimerTable};
+use crate::vote_vectors::{VoteVectorInbox, VoteVectorRecipients, VoteVectorSigner};
 
 pub struct ReplicaOptions {
     pub config: Config,
@@ -64,9 +64,9 @@ pub struct Replica {
     lanes: Lanes,
     agreement: Agreement,
     execution: Execution,
-    inbox: StatementInbox,
-    signer: StatementSigner,
-    recipients: StatementRecipients,
+    inbox: VoteVectorInbox,
+    signer: VoteVectorSigner,
+    recipients: VoteVectorRecipients,
     mempool: Mempool,
     replacement: Replacement,
     recovery: Recovery,
@@ -77,10 +77,10 @@ pub struct Replica {
 
     /// Set when something was recorded that [`Replica::advance`] has not yet seen.
     needs_advance: bool,
-    /// The sequence number of this node's last statement at the last tick.
+    /// The sequence number of this node's last vote vector at the last tick.
     tick_sequence: u64,
-    /// The statement in the group commit that is in flight.
-    unsynced_statement: Option<Arc<SignedStatement>>,
+    /// The vote vector in the group commit that is in flight.
+    unsynced_vote_vector: Option<Arc<SignedVoteVector>>,
     /// The lowest block on the disk, as the driver has reported it.
     first_block_height: Height,
 }
@@ -115,7 +115,7 @@ impl Replica {
             .inbox
             .may_advance_master(&self.env, master, &self.peers)
         {
-            self.check_statements();
+            self.check_vote_vectors();
             return true;
         }
         let commit_deadline = self.get_commit_deadline();
@@ -124,9 +124,9 @@ impl Replica {
         if self.env.uptime() < self.timers.get_next_deadline() {
             return false;
         }
-        // A tick or a group commit is due, and both must see the peers' newest statements.
+        // A tick or a group commit is due, and both must see the peers' newest vote vectors.
         if self.inbox.has_unchecked() {
-            self.check_statements();
+            self.check_vote_vectors();
         } else if self.poll_timer(Timer::Tick) {
             self.handle_tick();
         } else {

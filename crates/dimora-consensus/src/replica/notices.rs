@@ -88,7 +88,7 @@ impl Replica {
             Notice::RecoveryChanged => self.committer.request_checkpoint(),
             Notice::SigningResumed { shown_sequence } => {
                 self.signer
-                    .resume_statements(env, shown_sequence, peers, outbox)
+                    .resume_vote_vectors(env, shown_sequence, peers, outbox)
             }
         }
         Notices::none()

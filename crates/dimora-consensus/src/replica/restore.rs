@@ -16,9 +16,9 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::recovery::Recovery;
 use crate::replacement::Replacement;
-use crate::statements::{StatementInbox, StatementRecipients, StatementSigner};
 use crate::sync::{FetchServer, Forwarder, Synchronizer};
 use crate::timers::TimerTable;
+use crate::vote_vectors::{VoteVectorInbox, VoteVectorRecipients, VoteVectorSigner};
 
 impl Replica {
     /// Starts a node. It signs no vote until its peers have confirmed that `recovered` is current.
@@ -45,15 +45,16 @@ impl Replica {
             .map(|bytes| JournalRecord::decode(bytes, &env.committee))
             .collect::<Result<Vec<_>, _>>()?;
 
-        // An orphan statement binds the node, but is never sent: it may ack batches that no disk holds.
-        let binding = (records.iter().rev()).find_map(|record| record.get_own_statement(env.node));
+        // An orphan vote vector binds the node, but is never sent: it may ack batches that no disk holds.
+        let binding =
+            (records.iter().rev()).find_map(|record| record.get_own_vote_vector(env.node));
         let mut peers = Peers::new(&env.committee);
         for record in &records[..recovered.journal_records.len()] {
-            if let JournalRecord::Statement(statement) = record {
-                peers.record_statement(statement.clone());
+            if let JournalRecord::VoteVector(vote_vector) = record {
+                peers.record_vote_vector(vote_vector.clone());
             }
         }
-        let shown = peers[env.node].statement().map(|it| it.content());
+        let shown = peers[env.node].vote_vector().map(|it| it.content());
 
         let last_proposal = recovered.last_proposal.as_deref();
         let genesis_cut = Cut::genesis(env.committee.node_count());
@@ -66,9 +67,9 @@ impl Replica {
             lanes: Lanes::new(&env, delivered, binding, shown),
             agreement: Agreement::new(&env, binding, options.cut_policy),
             execution,
-            inbox: StatementInbox::default(),
-            signer: StatementSigner::new(binding, shown),
-            recipients: StatementRecipients::new(env.committee.node_count()),
+            inbox: VoteVectorInbox::default(),
+            signer: VoteVectorSigner::new(binding, shown),
+            recipients: VoteVectorRecipients::new(env.committee.node_count()),
             mempool: Mempool::new(&env),
             replacement: Replacement::new(&env, delivered),
             recovery: Recovery::new(options.nonce, recovered.is_damaged, binding.is_some()),
@@ -78,7 +79,7 @@ impl Replica {
             diagnosis: Diagnosis::default(),
             needs_advance: true,
             tick_sequence: 0,
-            unsynced_statement: None,
+            unsynced_vote_vector: None,
             first_block_height: 0,
             peers,
             env,
@@ -100,9 +101,9 @@ impl Replica {
         agreement.restore_records(env, records, self.execution.delivery().height());
         let notices = self.replacement.restore_records(env, records, agreement);
         self.dispatch(notices);
-        // The statements come last, since an instance counts votes only for a chain that it holds.
-        for statement in self.peers.get_statements().cloned().collect::<Vec<_>>() {
-            self.record_statement(statement);
+        // The vote vectors come last, since an instance counts votes only for a chain that it holds.
+        for vote_vector in self.peers.get_vote_vectors().cloned().collect::<Vec<_>>() {
+            self.record_vote_vector(vote_vector);
         }
     }
 }

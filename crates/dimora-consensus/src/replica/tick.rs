@@ -17,7 +17,7 @@ impl Replica {
         self.sample_delays();
         self.advance_epochs();
         self.announce_progress();
-        self.repeat_statement();
+        self.repeat_vote_vector();
         self.limit_load();
         self.synchronize_with_peers();
         self.replacement.monitor_primaries(

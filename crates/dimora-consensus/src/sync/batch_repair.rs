@@ -99,10 +99,11 @@ impl BatchRepair {
             self.timer.cancel_fetch();
         }
         let get_ack = |peer: &Peer| -> Option<Tip> {
-            let statement = peer.statement()?;
-            let budget = self.discard_budgets.get(&statement.signer());
+            let vote_vector = peer.vote_vector()?;
+            let budget = self.discard_budgets.get(&vote_vector.signer());
             let has_room = budget.is_none_or(|it| it.has_room(RETRY_INTERVAL, uptime));
-            (certified_tip.is_some() || has_room).then(|| statement.acks[self.owner.index()].stored)
+            (certified_tip.is_some() || has_room)
+                .then(|| vote_vector.acks[self.owner.index()].stored)
         };
         let get_claim = |peer: &Peer| get_ack(peer).map(|tip| tip.height);
         let Some(peer) =

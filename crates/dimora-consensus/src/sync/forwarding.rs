@@ -16,9 +16,9 @@ use crate::lanes::build_cut_certificate;
 use crate::local_state::LocalState;
 use crate::tally::find_nth_highest;
 
-/// The mean number of statements that a node forwards per interval, which is about a third of those
+/// The mean number of vote vectors that a node forwards per interval, which is about a third of those
 /// that it signs under load. Links do not count, since hostile signers could add some to delay a turn.
-const FORWARDED_STATEMENT_COUNT: f64 = 4.0;
+const FORWARDED_VOTE_VECTOR_COUNT: f64 = 4.0;
 
 /// The greatest delay of the primary that is measured, in intervals.
 const SAMPLE_COUNT: usize = 8;
@@ -75,7 +75,7 @@ impl Forwarder {
         if certificate.lanes.is_empty() || uptime < earliest {
             return None;
         }
-        if !self.take_turn(certificate.statements.len()) {
+        if !self.take_turn(certificate.vote_vectors.len()) {
             let urgent_delay = find_urgent_delay(&delays, local.env.committee.weak_quorum());
             certificate = build_certificate(urgent_delay);
         }
@@ -94,8 +94,8 @@ impl Forwarder {
             .count()
     }
 
-    fn take_turn(&mut self, statement_count: usize) -> bool {
-        self.credit += (FORWARDED_STATEMENT_COUNT / statement_count as f64).min(1.0);
+    fn take_turn(&mut self, vote_vector_count: usize) -> bool {
+        self.credit += (FORWARDED_VOTE_VECTOR_COUNT / vote_vector_count as f64).min(1.0);
         let has_turn = self.credit >= 1.0;
         self.credit = self.credit.fract();
         has_turn

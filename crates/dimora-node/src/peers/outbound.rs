@@ -22,8 +22,8 @@ use crate::context::Context;
 const CONTROL_QUEUE_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
 const BULK_QUEUE_BYTES: usize = 4 * MAX_PEER_MESSAGE_BYTES;
 
-/// A new batch up to this size shares one write with the statement that follows it. It delays that
-/// statement by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call.
+/// A new batch up to this size shares one write with the vote vector that follows it. It delays that
+/// vote vector by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call.
 const MAX_INLINE_BATCH_BYTES: usize = 8 << 10;
 
 /// A longer attempt is reported, and the messages that wait for it are dropped. It goes on, since the

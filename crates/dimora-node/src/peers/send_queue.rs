@@ -1,6 +1,6 @@
 //! The frames that wait for one outgoing connection.
 //!
-//! Pushing never blocks. At the limit the oldest frames are dropped, because a newer statement or
+//! Pushing never blocks. At the limit the oldest frames are dropped, because a newer vote vector or
 //! progress report supersedes an older one, and a slow peer must not pin memory (L4).
 
 use std::collections::VecDeque;

@@ -142,7 +142,7 @@ async fn single_founder_keeps_its_vote_across_a_restart_and_enters_the_next_roun
         matches!(state, FoundingState::Founded { .. })
     };
     wait_until("node 0 votes", async || is_founded(&cluster).await).await;
-    // A status precedes the first statement, whose group commit a stop completes.
+    // A status precedes the first vote vector, whose group commit a stop completes.
     cluster.stop_node(0);
     cluster.start_node(0);
     wait_until("node 0 votes again", async || is_founded(&cluster).await).await;

@@ -43,11 +43,11 @@ impl Behavior for AbandonEpochs {
         message: &PeerMessage,
         context: &mut Context,
     ) -> Verdict {
-        let (PeerMessage::Statement(statement), true) = (message, self.targets.contains(&peer))
+        let (PeerMessage::VoteVector(vote_vector), true) = (message, self.targets.contains(&peer))
         else {
             return Verdict::Pass;
         };
-        let mut content = statement.content().clone();
+        let mut content = vote_vector.content().clone();
         if let Some(ack) = content.acks.get_mut(context.identity.node.index())
             && let Some(origin) = get_next_epoch_origin(self.executed_height)
         {
@@ -56,6 +56,6 @@ impl Behavior for AbandonEpochs {
                 verified_height: origin.height,
             };
         }
-        Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+        Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
     }
 }

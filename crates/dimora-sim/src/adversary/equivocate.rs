@@ -10,7 +10,7 @@ use std::sync::Arc;
 use dimora_consensus::{Input, Recipient};
 use dimora_types::{
     Batch, Cut, InstanceId, NodeId, PeerMessage, Proposal, SignedBatch, SignedProposal,
-    SignedStatement, Timestamp, Tip, ViewChange,
+    SignedVoteVector, Timestamp, Tip, ViewChange,
 };
 
 use super::behavior::{Behavior, Context, Verdict};
@@ -53,8 +53,8 @@ pub struct Equivocate {
     instance_forks: BTreeMap<InstanceId, Fork<SignedProposal>>,
     /// The cut of the newest proposal that the core has made in each instance.
     previous_cuts: BTreeMap<InstanceId, Cut>,
-    /// Each peer's newest statement, until it has been mirrored.
-    unmirrored_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
+    /// Each peer's newest vote vector, until it has been mirrored.
+    unmirrored_vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
     sequence: u64,
 }
 
@@ -121,11 +121,12 @@ impl Behavior for Equivocate {
     fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
         if let Input::Message {
             from,
-            message: PeerMessage::Statement(statement),
+            message: PeerMessage::VoteVector(vote_vector),
         } = &input
             && !context.is_hostile(*from)
         {
-            self.unmirrored_statements.insert(*from, statement.clone());
+            self.unmirrored_vote_vectors
+                .insert(*from, vote_vector.clone());
         }
         Some(input)
     }
@@ -138,8 +139,8 @@ impl Behavior for Equivocate {
     ) -> Verdict {
         let (node, is_on_fork_side) = (context.identity.node, self.is_on_fork_side(peer, context));
         Verdict::Replace(match message {
-            PeerMessage::Statement(statement) if !context.is_hostile(peer) => {
-                self.sequence = self.sequence.max(statement.sequence);
+            PeerMessage::VoteVector(vote_vector) if !context.is_hostile(peer) => {
+                self.sequence = self.sequence.max(vote_vector.sequence);
                 return Verdict::Drop;
             }
             PeerMessage::Batch(batch) if is_on_fork_side && batch.signer() == node => {
@@ -166,8 +167,8 @@ impl Behavior for Equivocate {
     }
 
     fn handle_tick(&mut self, context: &mut Context) {
-        for (peer, statement) in std::mem::take(&mut self.unmirrored_statements) {
-            let mut mirror = statement.content().clone();
+        for (peer, vote_vector) in std::mem::take(&mut self.unmirrored_vote_vectors) {
+            let mut mirror = vote_vector.content().clone();
             self.sequence = self.sequence.saturating_add(1);
             mirror.sequence = self.sequence;
             for ack in &mut mirror.acks {
@@ -176,7 +177,7 @@ impl Behavior for Equivocate {
             for votes in &mut mirror.votes {
                 votes.commit = votes.prepare;
             }
-            let message = PeerMessage::Statement(context.identity.sign(mirror));
+            let message = PeerMessage::VoteVector(context.identity.sign(mirror));
             context.send_message(Recipient::Node(peer), message);
         }
     }

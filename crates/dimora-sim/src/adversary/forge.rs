@@ -162,8 +162,8 @@ impl Behavior for Forge {
             PeerMessage::ProbeResponse(response) => {
                 PeerMessage::ProbeResponse(Arc::new(ProbeResponse {
                     nonce: response.nonce,
-                    newest_statement: None,
-                    own_statement: None,
+                    newest_vote_vector: None,
+                    own_vote_vector: None,
                     locks: Vec::new(),
                 }))
             }

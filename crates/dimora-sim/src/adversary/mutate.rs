@@ -20,7 +20,7 @@ impl Behavior for Mutate {
         // The rare kinds of message would otherwise hardly ever be mutated.
         let is_frequent = matches!(
             message,
-            PeerMessage::Statement(_) | PeerMessage::Progress(_) | PeerMessage::Reply(_)
+            PeerMessage::VoteVector(_) | PeerMessage::Progress(_) | PeerMessage::Reply(_)
         );
         if !context
             .random

@@ -24,13 +24,13 @@ pub fn mutate_message(
     }
     let edits_list = mutator.random.draw_bool(0.3);
     match &mut message {
-        PeerMessage::Statement(statement) if edits_list => {
-            let mut content = statement.content().clone();
+        PeerMessage::VoteVector(vote_vector) if edits_list => {
+            let mut content = vote_vector.content().clone();
             match mutator.random.draw_bool(0.5) {
                 true => mutator.mutate_list(&mut content.acks),
                 false => mutator.mutate_list(&mut content.votes),
             }
-            *statement = identity.sign(content);
+            *vote_vector = identity.sign(content);
         }
         PeerMessage::Proposal(proposal) if edits_list => {
             let mut content = proposal.content().clone();
@@ -43,7 +43,7 @@ pub fn mutate_message(
             mutator.mutate_list(&mut progress.instances);
         }
         PeerMessage::Batch(batch) => mutator.mutate_signed(batch)?,
-        PeerMessage::Statement(statement) => mutator.mutate_signed(statement)?,
+        PeerMessage::VoteVector(vote_vector) => mutator.mutate_signed(vote_vector)?,
         PeerMessage::Reply(reply) => mutator.mutate_signed(reply)?,
         PeerMessage::Complaint { complaint, .. } => mutator.mutate_signed(complaint)?,
         PeerMessage::Proposal(proposal) | PeerMessage::Block { proposal, .. } => {
@@ -63,7 +63,7 @@ pub fn mutate_message(
         PeerMessage::ViewCertificate(certificate) => {
             let certificate = Arc::make_mut(certificate);
             certificate.view = mutator.mutate_encoding(&certificate.view)?;
-            mutator.mutate_list(&mut certificate.statements);
+            mutator.mutate_list(&mut certificate.vote_vectors);
         }
         PeerMessage::Evidence(evidence) => mutator.mutate_evidence(Arc::make_mut(evidence))?,
         other => return mutator.mutate_encoding(other),
@@ -143,9 +143,9 @@ impl Mutator<'_> {
         let certificate = Arc::make_mut(target);
         match self.random.draw_index(4) {
             0 => self.mutate_signed(&mut certificate.proposal)?,
-            1 => self.mutate_signed(certificate.statements.first_mut()?)?,
+            1 => self.mutate_signed(certificate.vote_vectors.first_mut()?)?,
             2 => self.mutate_list(&mut certificate.links),
-            _ => self.mutate_list(&mut certificate.statements),
+            _ => self.mutate_list(&mut certificate.vote_vectors),
         }
         Some(())
     }
@@ -153,9 +153,9 @@ impl Mutator<'_> {
     fn mutate_cut_certificate(&mut self, target: &mut Arc<CutCertificate>) -> Option<()> {
         let certificate = Arc::make_mut(target);
         match self.random.draw_index(4) {
-            0 => self.mutate_signed(certificate.statements.first_mut()?)?,
-            1 => self.mutate_list(&mut certificate.statements),
-            2 => self.mutate_list(&mut certificate.lanes.first_mut()?.statement_indices),
+            0 => self.mutate_signed(certificate.vote_vectors.first_mut()?)?,
+            1 => self.mutate_list(&mut certificate.vote_vectors),
+            2 => self.mutate_list(&mut certificate.lanes.first_mut()?.vote_vector_indices),
             _ => certificate.lanes = self.mutate_encoding(&certificate.lanes)?,
         }
         Some(())

@@ -19,7 +19,7 @@ impl UnnoticedLoss {
         let records = (recovered.journal_records.iter()).chain(&recovered.orphan_records);
         let sequences = records.filter_map(|bytes| {
             let record: JournalRecord = decode(bytes).ok()?;
-            Some(record.get_own_statement(node)?.sequence)
+            Some(record.get_own_vote_vector(node)?.sequence)
         });
         Self {
             nonce,
@@ -28,14 +28,14 @@ impl UnnoticedLoss {
         }
     }
 
-    /// `message` comes from a correct node. A statement under a key that `committee` has revoked shows nothing.
+    /// `message` comes from a correct node. A vote vector under a key that `committee` has revoked shows nothing.
     pub fn observe_message(&mut self, message: &PeerMessage, committee: &Committee) {
         if let PeerMessage::ProbeResponse(response) = message
-            && let Some(statement) = &response.newest_statement
-            && statement.verify(committee)
+            && let Some(vote_vector) = &response.newest_vote_vector
+            && vote_vector.verify(committee)
         {
             self.is_visible |=
-                response.nonce == self.nonce && statement.sequence > self.stored_sequence;
+                response.nonce == self.nonce && vote_vector.sequence > self.stored_sequence;
         }
     }
 

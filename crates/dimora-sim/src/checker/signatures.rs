@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dimora_types::{
-    Digest, Height, InstanceId, InstanceView, NodeId, PeerMessage, Rank, SignedStatement,
+    Digest, Height, InstanceId, InstanceView, NodeId, PeerMessage, Rank, SignedVoteVector,
 };
 
 use crate::violation::{CheckResult, require};
@@ -28,7 +28,7 @@ pub struct SignedMessages {
     /// Set after a loss of data that no peer has shown the node. It may then sign a second batch for
     /// a height.
     pub may_fork_lane: bool,
-    newest_statement: Option<Arc<SignedStatement>>,
+    newest_vote_vector: Option<Arc<SignedVoteVector>>,
     /// The highest commit vote in each instance. Later view changes must report a lock this high.
     commit_ranks: BTreeMap<InstanceId, Rank>,
     /// The highest view that a view change has promised in each instance.
@@ -38,8 +38,8 @@ pub struct SignedMessages {
 impl SignedMessages {
     pub fn check_message(&mut self, node: NodeId, message: &PeerMessage) -> CheckResult {
         match message {
-            PeerMessage::Statement(statement) if statement.signer() == node => {
-                self.check_statement(node, statement)
+            PeerMessage::VoteVector(vote_vector) if vote_vector.signer() == node => {
+                self.check_vote_vector(node, vote_vector)
             }
             PeerMessage::Batch(batch) if batch.signer() == node && !self.may_fork_lane => {
                 self.claim_slot(node, Slot::Batch(batch.height()), batch.digest())
@@ -74,40 +74,46 @@ impl SignedMessages {
     }
 
     pub fn get_acked_height(&self, lane: NodeId) -> Height {
-        let statement = self.newest_statement.as_ref();
-        statement.map_or(0, |statement| statement.acks[lane.index()].stored.height)
+        let vote_vector = self.newest_vote_vector.as_ref();
+        vote_vector.map_or(0, |vote_vector| {
+            vote_vector.acks[lane.index()].stored.height
+        })
     }
 
     /// Describes the node's newest acks, each as a height and the start of a digest.
     pub fn format_acks(&self) -> String {
         let acks = self
-            .newest_statement
+            .newest_vote_vector
             .iter()
-            .flat_map(|statement| &statement.acks);
+            .flat_map(|vote_vector| &vote_vector.acks);
         let acks = acks.map(|ack| format!(" {}:{:02x}", ack.stored.height, ack.stored.digest.0[0]));
         acks.collect()
     }
 
-    fn check_statement(&mut self, node: NodeId, statement: &Arc<SignedStatement>) -> CheckResult {
-        let previous = self.newest_statement.clone();
+    fn check_vote_vector(
+        &mut self,
+        node: NodeId,
+        vote_vector: &Arc<SignedVoteVector>,
+    ) -> CheckResult {
+        let previous = self.newest_vote_vector.clone();
         if let Some(previous) = previous
             .as_ref()
-            .filter(|old| old.sequence >= statement.sequence)
+            .filter(|old| old.sequence >= vote_vector.sequence)
         {
-            let is_conflict = previous.sequence == statement.sequence && previous != statement;
+            let is_conflict = previous.sequence == vote_vector.sequence && previous != vote_vector;
             require!(
                 CorrectMessages,
                 !is_conflict,
                 "node {node} reused sequence {}",
                 previous.sequence
             );
-            if previous == statement {
+            if previous == vote_vector {
                 return Ok(());
             }
         } else {
-            self.newest_statement = Some(statement.clone());
+            self.newest_vote_vector = Some(vote_vector.clone());
         }
-        for (instance, votes) in (0..).map(InstanceId).zip(&statement.votes) {
+        for (instance, votes) in (0..).map(InstanceId).zip(&vote_vector.votes) {
             let old_votes = previous
                 .as_ref()
                 .map(|previous| previous.votes[instance.index()]);

@@ -30,7 +30,7 @@ const MAX_WAITS: [Duration; 4] = [
 pub struct Trial {
     pub seed: u64,
     pub node_count: usize,
-    /// If set, the windows are a quarter of production's, and statements and proposals as much rarer.
+    /// If set, the windows are a quarter of production's, and vote vectors and proposals as much rarer.
     pub is_scaled: bool,
     pub starts_in_cooldown: bool,
     /// The members, by their distance from the master's primary in the succession.

@@ -75,7 +75,7 @@ impl Simulation {
                 if self.hosts[target].conditions.twin_side.is_some() =>
             {
                 let mut response = response.clone();
-                Arc::make_mut(&mut response).newest_statement = None;
+                Arc::make_mut(&mut response).newest_vote_vector = None;
                 &PeerMessage::ProbeResponse(response)
             }
             PeerMessage::Probe { .. }

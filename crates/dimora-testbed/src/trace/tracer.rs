@@ -81,9 +81,12 @@ impl Tracer {
             PeerMessage::Batch(batch) if sender != self.node => {
                 self.record_batch("received", batch);
             }
-            PeerMessage::Statement(statement) => {
-                let signer = statement.signer();
-                for (lane, height) in self.certified_heights.record_acks(signer, &statement.acks) {
+            PeerMessage::VoteVector(vote_vector) => {
+                let signer = vote_vector.signer();
+                for (lane, height) in self
+                    .certified_heights
+                    .record_acks(signer, &vote_vector.acks)
+                {
                     self.record_event("certified", [lane as u64, height]);
                 }
             }

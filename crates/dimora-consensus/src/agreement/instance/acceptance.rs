@@ -84,7 +84,7 @@ impl Instance {
     pub fn find_cut_awaiting(&self, absent_node: NodeId) -> Option<&Cut> {
         let chain = self.chain.as_ref()?;
         let get_height =
-            |vote: &Vote| vote.tip.height * u64::from(vote.statement.signer() != absent_node);
+            |vote: &Vote| vote.tip.height * u64::from(vote.vote_vector.signer() != absent_node);
         let height = (self.prepares).find_height(chain, self.committee.quorum() - 1, get_height);
         self.get_cut(height?.max(chain.root().height))
     }

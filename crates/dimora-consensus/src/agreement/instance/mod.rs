@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     Committee, Cut, Height, InstanceId, InstanceProgress, InstanceView, NewView, NodeId, Phase,
-    ProposalCertificate, Rank, Signed, SignedProposal, SignedStatement, Tip, ViewCertificate,
+    ProposalCertificate, Rank, Signed, SignedProposal, SignedVoteVector, Tip, ViewCertificate,
     ViewChange, Votes, get_rank,
 };
 
@@ -35,7 +35,7 @@ use revoked_locks::Ancestry;
 pub struct Instance {
     id: InstanceId,
     committee: Arc<Committee>,
-    /// The view, and this node's votes as its next statement will carry them.
+    /// The view, and this node's votes as its next vote vector will carry them.
     votes: Votes,
     /// The chain of the view, rooted at a certified proposal. `None` until a new-view message or a
     /// certificate of the view supplies the root.
@@ -64,12 +64,12 @@ pub struct Instance {
     view_changes: BTreeMap<NodeId, Arc<Signed<ViewChange>>>,
     /// After a loss of data, a rank that no forgotten vote of this node exceeds.
     pub(super) vote_floor: Option<Rank>,
-    /// Records that must be durable before the next statement is sent.
+    /// Records that must be durable before the next vote vector is sent.
     pub(super) journal: Vec<JournalRecord>,
 }
 
 impl Instance {
-    /// `votes` are those of this node's last durable statement.
+    /// `votes` are those of this node's last durable vote vector.
     pub fn new(id: InstanceId, committee: Arc<Committee>, votes: Votes, config: &Config) -> Self {
         let (node_count, era) = (committee.node_count(), committee.era().clone());
         let first_view = InstanceView::from(era.record.first_view);
@@ -216,17 +216,17 @@ impl Instance {
         })
     }
 
-    pub fn record_votes(&mut self, statement: &Arc<SignedStatement>) {
-        let votes = &statement.votes[self.id.index()];
+    pub fn record_votes(&mut self, vote_vector: &Arc<SignedVoteVector>) {
+        let votes = &vote_vector.votes[self.id.index()];
         if let Some(chain) = self
             .chain
             .as_ref()
             .filter(|_| votes.view == self.votes.view)
         {
             self.prepares
-                .record(votes.get_tip(Phase::Prepare), statement, chain);
+                .record(votes.get_tip(Phase::Prepare), vote_vector, chain);
             self.commits
-                .record(votes.get_tip(Phase::Commit), statement, chain);
+                .record(votes.get_tip(Phase::Commit), vote_vector, chain);
         }
     }
 

@@ -32,7 +32,7 @@ impl Instance {
     pub fn may_adopt_lock(&self, lock: &ProposalCertificate, committee: &Committee) -> bool {
         !self.id.is_master()
             || !(lock.proposal.is_under_retiring_key(committee)
-                || (lock.statements.iter()).any(|it| it.is_under_retiring_key(committee)))
+                || (lock.vote_vectors.iter()).any(|it| it.is_under_retiring_key(committee)))
     }
 
     /// Returns true if `lock` may serve as the base of `view`.
@@ -52,7 +52,8 @@ impl Instance {
             own.view <= offered.view
                 && (self.is_ancestor(own, offered) || self.is_ancestor(offered, own))
         };
-        let unrevoked = (lock.statements.iter()).filter(|statement| statement.verify(committee));
+        let unrevoked =
+            (lock.vote_vectors.iter()).filter(|vote_vector| vote_vector.verify(committee));
         // A backup's order is never executed, so it may fork.
         (!self.id.is_master() || self.get_highest_certified().is_some_and(is_on_own_chain))
             && lock.verify(Phase::Prepare, &committee.with_all_keys())

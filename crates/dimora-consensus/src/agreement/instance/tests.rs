@@ -1,4 +1,4 @@
-//! The limits of one instance. No test checks a signature, so certificates hold no statements.
+//! The limits of one instance. No test checks a signature, so certificates hold no vote vectors.
 
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ fn build_chain(view: u64, mut parent: Tip, count: Height) -> Vec<Arc<SignedPropo
 fn build_certificate(proposal: &Arc<SignedProposal>) -> Arc<ProposalCertificate> {
     Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        statements: Vec::new(),
+        vote_vectors: Vec::new(),
         links: Vec::new(),
     })
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Cut, Height, Phase, ProposalCertificate, SignedProposal, SignedStatement, Tip,
+    Cut, Height, Phase, ProposalCertificate, SignedProposal, SignedVoteVector, Tip,
     are_contradictory, get_rank,
 };
 
@@ -151,14 +151,14 @@ impl Instance {
     }
 
     /// Returns a certificate of `phase` that the recorded votes form, if it is a new one. Only the
-    /// statements that satisfy `is_counted` take part.
+    /// vote vectors that satisfy `is_counted` take part.
     pub fn form_certificate(
         &self,
         phase: Phase,
-        is_counted: impl Fn(&SignedStatement) -> bool,
+        is_counted: impl Fn(&SignedVoteVector) -> bool,
     ) -> Option<Arc<ProposalCertificate>> {
         let chain = self.chain.as_ref()?;
-        let is_counted = |vote: &Vote| is_counted(&vote.statement);
+        let is_counted = |vote: &Vote| is_counted(&vote.vote_vector);
         let tally = match phase {
             Phase::Prepare => &self.prepares,
             Phase::Commit => &self.commits,
@@ -175,10 +175,10 @@ impl Instance {
         if proposal.view != self.view() || !self.is_new_certificate(phase, proposal) {
             return None;
         }
-        let (statements, links) = tally.collect_support(chain, height, quorum, is_counted);
+        let (vote_vectors, links) = tally.collect_support(chain, height, quorum, is_counted);
         Some(Arc::new(ProposalCertificate {
             proposal: proposal.clone(),
-            statements,
+            vote_vectors,
             links,
         }))
     }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Ack, Committee, Height, SignedStatement, Tip, get_next_epoch_origin};
+use dimora_types::{Ack, Committee, Height, SignedVoteVector, Tip, get_next_epoch_origin};
 
 use super::Lane;
 use super::proof::Proof;
@@ -25,11 +25,11 @@ impl Lane {
     /// nodes, which all nodes see even if the certificate is hidden.
     pub fn is_epoch_ending<'a>(
         &self,
-        statements: impl Iterator<Item = &'a Arc<SignedStatement>>,
+        vote_vectors: impl Iterator<Item = &'a Arc<SignedVoteVector>>,
         committee: &Committee,
     ) -> bool {
         let origin = self.get_next_origin();
-        let acks = statements.filter(|it| Some(it.acks[self.id.index()].stored) == origin);
+        let acks = vote_vectors.filter(|it| Some(it.acks[self.id.index()].stored) == origin);
         acks.count() >= committee.weak_quorum()
     }
 
@@ -47,30 +47,30 @@ impl Lane {
         true
     }
 
-    /// Certifies the next origin if a quorum of `statements` acks it, and returns whether it did.
+    /// Certifies the next origin if a quorum of `vote_vectors` acks it, and returns whether it did.
     pub fn certify_next_origin<'a>(
         &mut self,
-        statements: impl Iterator<Item = &'a Arc<SignedStatement>>,
+        vote_vectors: impl Iterator<Item = &'a Arc<SignedVoteVector>>,
         committee: &Committee,
     ) -> bool {
         let certified_height = self.certified().height;
         let Some(tip) = (self.get_next_origin()).filter(|tip| tip.height > certified_height) else {
             return false;
         };
-        let statements: Vec<_> = statements
-            .filter(|statement| {
-                let ack = statement.acks[self.id.index()];
+        let vote_vectors: Vec<_> = vote_vectors
+            .filter(|vote_vector| {
+                let ack = vote_vector.acks[self.id.index()];
                 ack.stored == tip && ack.verified_height == tip.height
             })
             .take(committee.quorum())
             .cloned()
             .collect();
-        if statements.len() < committee.quorum() {
+        if vote_vectors.len() < committee.quorum() {
             return false;
         }
         self.record_proof(Proof {
             tip,
-            statements,
+            vote_vectors,
             links: Vec::new(),
         });
         self.mark_certified(tip);

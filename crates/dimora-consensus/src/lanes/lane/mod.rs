@@ -17,7 +17,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dimora_types::{Ack, Committee, Height, NodeId, SignedStatement, Tip, get_epoch_origin};
+use dimora_types::{Ack, Committee, Height, NodeId, SignedVoteVector, Tip, get_epoch_origin};
 
 use crate::chain::Chain;
 use crate::config::Config;
@@ -249,10 +249,10 @@ impl Lane {
         end
     }
 
-    pub fn record_ack(&mut self, statement: &Arc<SignedStatement>) {
+    pub fn record_ack(&mut self, vote_vector: &Arc<SignedVoteVector>) {
         self.acks.record(
-            statement.acks[self.id.index()].stored,
-            statement,
+            vote_vector.acks[self.id.index()].stored,
+            vote_vector,
             &self.chain,
         );
     }
@@ -276,7 +276,7 @@ impl Lane {
             return false;
         }
         let get_verified_height = |vote: &Vote| {
-            vote.statement.acks[self.id.index()]
+            vote.vote_vector.acks[self.id.index()]
                 .verified_height
                 .min(vote.tip.height)
         };
@@ -292,12 +292,12 @@ impl Lane {
             return false;
         };
         let is_verifier = |vote: &Vote| get_verified_height(vote) >= height;
-        let (statements, links) =
+        let (vote_vectors, links) =
             self.acks
                 .collect_support(&self.chain, height, committee.quorum(), is_verifier);
         self.record_proof(Proof {
             tip,
-            statements,
+            vote_vectors,
             links,
         });
         self.mark_certified(tip);

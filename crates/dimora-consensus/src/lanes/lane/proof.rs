@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     Committee, CutCertificate, Height, LaneProof, Link, MAX_LINK_COUNT, MAX_PEER_MESSAGE_BYTES,
-    NodeId, SignedStatement, Tip,
+    NodeId, SignedVoteVector, Tip,
 };
 
 use super::Lane;
@@ -23,7 +23,7 @@ const TARGET_CERTIFICATE_BYTES: usize = MAX_PEER_MESSAGE_BYTES / 2;
 #[derive(Debug)]
 pub struct Proof {
     pub tip: Tip,
-    pub statements: Vec<Arc<SignedStatement>>,
+    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
     /// The links above `tip`.
     pub links: Vec<Link>,
 }
@@ -31,7 +31,7 @@ pub struct Proof {
 impl Lane {
     /// Returns the height of the highest certificate, or 0 if it needs a key that has been revoked.
     pub fn get_proven_height(&self, committee: &Committee) -> Height {
-        let is_valid = |proof: &&Proof| proof.statements.iter().all(|it| it.verify(committee));
+        let is_valid = |proof: &&Proof| proof.vote_vectors.iter().all(|it| it.verify(committee));
         self.get_highest_proof(0)
             .filter(is_valid)
             .map_or(0, |proof| proof.tip.height)
@@ -143,25 +143,29 @@ fn combine_proofs<'a>(
         if size_bytes > TARGET_CERTIFICATE_BYTES {
             break;
         }
-        let mut add_statement = |statement: &Arc<SignedStatement>| {
-            let statements = &mut certificate.statements;
-            let index = statements
+        let mut add_vote_vector = |vote_vector: &Arc<SignedVoteVector>| {
+            let vote_vectors = &mut certificate.vote_vectors;
+            let index = vote_vectors
                 .iter()
-                .position(|other| Arc::ptr_eq(other, statement));
+                .position(|other| Arc::ptr_eq(other, vote_vector));
             index.unwrap_or_else(|| {
-                size_bytes += borsh::object_length(statement).unwrap_or(0);
-                statements.push(statement.clone());
-                statements.len() - 1
+                size_bytes += borsh::object_length(vote_vector).unwrap_or(0);
+                vote_vectors.push(vote_vector.clone());
+                vote_vectors.len() - 1
             }) as u16
         };
-        let statement_indices = proof.statements.iter().map(&mut add_statement).collect();
+        let vote_vector_indices = proof
+            .vote_vectors
+            .iter()
+            .map(&mut add_vote_vector)
+            .collect();
         let mut links = lane.collect_ancestor_links(proof.tip, height);
         links.extend(&proof.links);
         size_bytes += size_of_val(links.as_slice());
         certificate.lanes.push(LaneProof {
             lane: lane.id,
             tip: proof.tip,
-            statement_indices,
+            vote_vector_indices,
             links,
         });
     }
@@ -169,12 +173,12 @@ fn combine_proofs<'a>(
 }
 
 /// Learns what `certificate` proves. Signatures are checked only where it proves something new.
-/// A proof counts only if each of its statements satisfies `is_admitted`.
+/// A proof counts only if each of its vote vectors satisfies `is_admitted`.
 pub fn adopt_cut_certificate(
     lanes: &mut [Lane],
     certificate: &CutCertificate,
     committee: &Committee,
-    is_admitted: impl Fn(&SignedStatement) -> bool,
+    is_admitted: impl Fn(&SignedVoteVector) -> bool,
 ) -> Result<(), &'static str> {
     for proof in &certificate.lanes {
         let lane = lanes
@@ -195,13 +199,16 @@ pub fn adopt_cut_certificate(
                 }
                 return Err("invalid cut certificate");
             }
-            let statements = certificate.get_statements(proof).unwrap_or_default();
-            if !statements.iter().all(|statement| is_admitted(statement)) {
+            let vote_vectors = certificate.get_vote_vectors(proof).unwrap_or_default();
+            if !vote_vectors
+                .iter()
+                .all(|vote_vector| is_admitted(vote_vector))
+            {
                 continue;
             }
             lane.record_proof(Proof {
                 tip: proof.tip,
-                statements,
+                vote_vectors,
                 links,
             });
             lane.mark_certified(proof.tip);

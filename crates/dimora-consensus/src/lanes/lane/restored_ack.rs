@@ -13,7 +13,7 @@ use super::Lane;
 #[derive(Clone, Copy, Debug)]
 pub struct RestoredAck {
     stored: Tip,
-    /// The ack in the last statement whose group commit was whole.
+    /// The ack in the last vote vector whose group commit was whole.
     shown: Ack,
 }
 
@@ -24,7 +24,7 @@ impl Lane {
         self.restored_ack = (!stored.is_epoch_origin()).then_some(RestoredAck { stored, shown });
     }
 
-    /// Returns the ack for this node's next statement.
+    /// Returns the ack for this node's next vote vector.
     pub fn get_shown_ack(&self) -> Ack {
         (self.restored_ack)
             .filter(|restored| restored.stored == self.own_ack.stored)

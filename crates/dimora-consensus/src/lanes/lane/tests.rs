@@ -82,7 +82,7 @@ fn digests_of_the_next_block_count_towards_the_limit() {
 fn record_bare_proof(lane: &mut Lane, tip: Tip) {
     lane.record_proof(Proof {
         tip,
-        statements: Vec::new(),
+        vote_vectors: Vec::new(),
         links: Vec::new(),
     });
     lane.mark_certified(tip);

@@ -141,9 +141,9 @@ impl Verifier {
             // A light lane costs too little to risk a delay.
             let is_busy = self.ranked_rates[owner.index()] > 0;
             if has_duty && is_busy && !duty.substitutes.is_lane_waiting() {
-                let own_statement = peers[env.node].statement();
+                let own_vote_vector = peers[env.node].vote_vector();
                 let verified_height =
-                    own_statement.map_or(0, |it| it.acks[owner.index()].verified_height);
+                    own_vote_vector.map_or(0, |it| it.acks[owner.index()].verified_height);
                 let certified_height = lane.certified().height;
                 has_duty =
                     !(duty.withdrawal).update_state(certified_height, verified_height, uptime);

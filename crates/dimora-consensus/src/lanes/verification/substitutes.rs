@@ -133,7 +133,7 @@ impl Substitutes {
         self.is_heavy = rate >= MIN_HEAVY_RATE;
     }
 
-    /// Judges the `designated` verifiers of the lane of `owner` by their statements.
+    /// Judges the `designated` verifiers of the lane of `owner` by their vote vectors.
     pub fn update_count(
         &mut self,
         env: &Environment,
@@ -145,8 +145,8 @@ impl Substitutes {
         let uptime = env.uptime();
         let count_late_verifiers = |height: Height| {
             let is_late = |node: &NodeId| {
-                let statement = peers[*node].statement();
-                statement.is_none_or(|it| it.acks[owner.index()].verified_height < height)
+                let vote_vector = peers[*node].vote_vector();
+                vote_vector.is_none_or(|it| it.acks[owner.index()].verified_height < height)
             };
             designated.clone().filter(is_late).count()
         };

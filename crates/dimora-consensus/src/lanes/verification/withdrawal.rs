@@ -25,7 +25,7 @@ impl Withdrawal {
         *self = Self::default();
     }
 
-    /// Returns true while the node is withdrawn. `verified_height` is that of its last statement.
+    /// Returns true while the node is withdrawn. `verified_height` is that of its last vote vector.
     pub fn update_state(
         &mut self,
         certified_height: Height,

@@ -43,11 +43,11 @@ impl Member {
         let is_own = |signer| signer == context.identity.node;
         let is_leading = self.get_current_primary(context).is_some();
         match message {
-            PeerMessage::Statement(statement) => {
+            PeerMessage::VoteVector(vote_vector) => {
                 if let Some(hidden_tip) =
                     self.primary.as_mut().and_then(|it| it.hidden_tip.as_mut())
                 {
-                    hidden_tip.record_statement(statement, &self.roster);
+                    hidden_tip.record_vote_vector(vote_vector, &self.roster);
                 }
                 true
             }
@@ -84,10 +84,10 @@ impl Member {
             return Verdict::Drop;
         }
         match message {
-            PeerMessage::Statement(_) => match self.build_statement(peer, context) {
+            PeerMessage::VoteVector(_) => match self.build_vote_vector(peer, context) {
                 Some(content) => {
-                    let statement = self.signer.sign_statement(peer, content, context);
-                    Verdict::Replace(PeerMessage::Statement(statement))
+                    let vote_vector = self.signer.sign_vote_vector(peer, content, context);
+                    Verdict::Replace(PeerMessage::VoteVector(vote_vector))
                 }
                 None => Verdict::Drop,
             },
@@ -126,7 +126,7 @@ impl Member {
             || self.lane_filler.as_ref().is_some_and(is_lane_fork)
     }
 
-    /// The core's certificates may hold the votes that its statements omit.
+    /// The core's certificates may hold the votes that its vote vectors omit.
     fn reveals_hidden_votes(&self, message: &PeerMessage) -> bool {
         let (PeerMessage::PrepareCertificate(certificate)
         | PeerMessage::CommitCertificate(certificate)) = message
@@ -144,8 +144,8 @@ impl Member {
     fn record_core_message(&mut self, message: &PeerMessage, node: NodeId) {
         self.observer.record_message(node, message, &self.roster);
         match message {
-            PeerMessage::Statement(statement) if statement.signer() == node => {
-                let own_ack = statement.acks.get(node.index()).copied();
+            PeerMessage::VoteVector(vote_vector) if vote_vector.signer() == node => {
+                let own_ack = vote_vector.acks.get(node.index()).copied();
                 (self.observer).record_own_lane_tip(own_ack.unwrap_or_default().stored);
             }
             PeerMessage::Batch(batch) if batch.lane() == node => {

@@ -4,25 +4,25 @@ use std::sync::Arc;
 
 use dimora_types::{
     Ack, Height, InstanceId, InstanceView, NewView, ProposalCertificate, Signed, SignedProposal,
-    SignedStatement, Statement, ViewChange, Votes, get_rank,
+    SignedVoteVector, ViewChange, VoteVector, Votes, get_rank,
 };
 
 use super::observer::{Observer, ReceivedViewChange, get_master_votes};
 use super::roster::Roster;
 
-/// Returns one statement of each member, empty apart from what `edit` sets.
-pub fn sign_hidden_statements(
+/// Returns one vote vector of each member, empty apart from what `edit` sets.
+pub fn sign_hidden_vote_vectors(
     roster: &Roster,
-    edit: impl FnOnce(&mut Statement),
-) -> Vec<Arc<SignedStatement>> {
-    let mut statement = Statement {
+    edit: impl FnOnce(&mut VoteVector),
+) -> Vec<Arc<SignedVoteVector>> {
+    let mut vote_vector = VoteVector {
         sequence: 1,
         acks: vec![Ack::default(); roster.committee.node_count()],
         votes: vec![Votes::default(); roster.committee.instance_count()],
     };
-    edit(&mut statement);
+    edit(&mut vote_vector);
     let members = roster.members.iter();
-    members.map(|it| it.sign(statement.clone())).collect()
+    members.map(|it| it.sign(vote_vector.clone())).collect()
 }
 
 fn build_prepare_certificate(
@@ -30,26 +30,26 @@ fn build_prepare_certificate(
     observer: &Observer,
     roster: &Roster,
 ) -> Option<Arc<ProposalCertificate>> {
-    let is_supporter = |statement: &&Arc<SignedStatement>| {
-        let votes = get_master_votes(statement);
+    let is_supporter = |vote_vector: &&Arc<SignedVoteVector>| {
+        let votes = get_master_votes(vote_vector);
         let mut ancestors = observer.list_ancestors(votes.prepare);
         votes.view == proposal.view && ancestors.any(|it| it.tip() == proposal.tip())
     };
     let voter_count = roster.count_required_voters();
-    let supporters = observer.prepare_statements.values().filter(is_supporter);
-    let mut statements: Vec<_> = supporters.take(voter_count).cloned().collect();
-    if statements.len() < voter_count {
+    let supporters = observer.prepare_vote_vectors.values().filter(is_supporter);
+    let mut vote_vectors: Vec<_> = supporters.take(voter_count).cloned().collect();
+    if vote_vectors.len() < voter_count {
         return None;
     }
-    let votes = statements.iter().map(|it| get_master_votes(it).prepare);
+    let votes = vote_vectors.iter().map(|it| get_master_votes(it).prepare);
     let mut links: Vec<_> = observer
         .list_ancestors(votes.max_by_key(|tip| tip.height)?)
         .take_while(|descendant| descendant.height() > proposal.height())
         .map(|descendant| descendant.compute_link())
         .collect();
     links.reverse();
-    statements.extend(sign_hidden_statements(roster, |statement| {
-        statement.votes[InstanceId::MASTER.index()] = Votes {
+    vote_vectors.extend(sign_hidden_vote_vectors(roster, |vote_vector| {
+        vote_vector.votes[InstanceId::MASTER.index()] = Votes {
             view: proposal.view,
             voted_view: proposal.view,
             prepare: proposal.tip(),
@@ -58,14 +58,14 @@ fn build_prepare_certificate(
     }));
     Some(Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        statements,
+        vote_vectors,
         links,
     }))
 }
 
 /// Returns the highest prepare certificate that the members can complete.
 fn build_hidden_lock(observer: &Observer, roster: &Roster) -> Option<Arc<ProposalCertificate>> {
-    let mut candidates: Vec<_> = (observer.prepare_statements.values())
+    let mut candidates: Vec<_> = (observer.prepare_vote_vectors.values())
         .filter_map(|it| observer.list_ancestors(get_master_votes(it).prepare).next())
         .collect();
     candidates.sort_by_key(|proposal| (proposal.view, proposal.height()));

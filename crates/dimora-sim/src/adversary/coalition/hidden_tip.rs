@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use dimora_consensus::Recipient;
 use dimora_types::{
-    Ack, Batch, CutCertificate, LaneProof, NodeId, PeerMessage, SignedStatement, Tip,
+    Ack, Batch, CutCertificate, LaneProof, NodeId, PeerMessage, SignedVoteVector, Tip,
     get_next_epoch_origin,
 };
 
-use super::forgery::sign_hidden_statements;
+use super::forgery::sign_hidden_vote_vectors;
 use super::observer::Observer;
 use super::roster::Roster;
 use crate::adversary::behavior::Context;
@@ -24,7 +24,7 @@ pub struct HiddenTip {
     pub origin: Tip,
     /// The nodes that were sent the batch.
     holders: Vec<NodeId>,
-    acks: BTreeMap<NodeId, Arc<SignedStatement>>,
+    acks: BTreeMap<NodeId, Arc<SignedVoteVector>>,
     certificate: Option<Arc<CutCertificate>>,
     pub is_proposed: bool,
 }
@@ -78,25 +78,25 @@ impl HiddenTip {
         }
     }
 
-    pub fn record_statement(&mut self, statement: &Arc<SignedStatement>, roster: &Roster) {
+    pub fn record_vote_vector(&mut self, vote_vector: &Arc<SignedVoteVector>, roster: &Roster) {
         let lane_index = self.lane.index();
-        let is_ack = (statement.acks.get(lane_index)).is_some_and(|ack| ack.stored == self.tip);
-        if self.certificate.is_some() || !is_ack || !self.holders.contains(&statement.signer()) {
+        let is_ack = (vote_vector.acks.get(lane_index)).is_some_and(|ack| ack.stored == self.tip);
+        if self.certificate.is_some() || !is_ack || !self.holders.contains(&vote_vector.signer()) {
             return;
         }
-        self.acks.insert(statement.signer(), statement.clone());
-        let mut statements = sign_hidden_statements(roster, |statement| {
-            statement.acks[lane_index] = build_ack(self.tip);
+        self.acks.insert(vote_vector.signer(), vote_vector.clone());
+        let mut vote_vectors = sign_hidden_vote_vectors(roster, |vote_vector| {
+            vote_vector.acks[lane_index] = build_ack(self.tip);
         });
-        statements.extend(self.acks.values().cloned());
+        vote_vectors.extend(self.acks.values().cloned());
         let proof = LaneProof {
             lane: self.lane,
             tip: self.tip,
-            statement_indices: (0..statements.len() as u16).collect(),
+            vote_vector_indices: (0..vote_vectors.len() as u16).collect(),
             links: Vec::new(),
         };
         let certificate = CutCertificate {
-            statements,
+            vote_vectors,
             lanes: vec![proof],
         };
         if certificate.verify_lane(&certificate.lanes[0], &roster.committee) {

@@ -13,8 +13,8 @@ use super::observer::Observer;
 use super::primary::Primary;
 use super::proposer::{Proposer, Scope};
 use super::roster::{CoalitionSpec, Roster};
-use super::statements::StatementSigner;
 use super::strategy::Tactic;
+use super::vote_vectors::VoteVectorSigner;
 use crate::adversary::accuse::Accuse;
 use crate::adversary::behavior::{Behavior, Context};
 
@@ -27,7 +27,7 @@ pub struct Member {
     /// The last term that this member has taken over from its core.
     pub primary: Option<Primary>,
     pub lane_filler: Option<LaneFiller>,
-    pub signer: StatementSigner,
+    pub signer: VoteVectorSigner,
     pub accuser: Option<Accuse>,
     /// The highest master proposal that the core has sent since the last tick.
     pub core_proposal: Option<Arc<SignedProposal>>,
@@ -44,7 +44,7 @@ impl Member {
             observer: Observer::default(),
             primary: None,
             lane_filler: None,
-            signer: StatementSigner::default(),
+            signer: VoteVectorSigner::default(),
             core_proposal: None,
             ready_view: None,
         }
@@ -95,7 +95,7 @@ impl Member {
         self.advance_term(context);
     }
 
-    /// Runs the steps that are due, and sends the statements that they change.
+    /// Runs the steps that are due, and sends the vote vectors that they change.
     fn advance_term(&mut self, context: &mut Context) {
         if self.get_current_primary(context).is_some()
             && let Some(primary) = &mut self.primary
@@ -109,11 +109,11 @@ impl Member {
         }
         for peer in context.identity.peers() {
             if !self.roster.is_starved(peer)
-                && let Some(content) = self.build_statement(peer, context)
+                && let Some(content) = self.build_vote_vector(peer, context)
                 && !self.signer.is_sent(peer, &content)
             {
-                let statement = self.signer.sign_statement(peer, content, context);
-                context.send_message(Recipient::Node(peer), PeerMessage::Statement(statement));
+                let vote_vector = self.signer.sign_vote_vector(peer, content, context);
+                context.send_message(Recipient::Node(peer), PeerMessage::VoteVector(vote_vector));
             }
         }
     }
@@ -134,7 +134,7 @@ impl Member {
         if self.roster.has_tactic(Tactic::FillLane)
             && self
                 .observer
-                .statements
+                .vote_vectors
                 .contains_key(&context.identity.node)
         {
             let build_filler = || LaneFiller::new(self.observer.own_lane_tip);

@@ -2,7 +2,7 @@
 //! certificates, hide their votes, and lie in the fields that carry no proof.
 //!
 //! A member shares no memory with the others, so it can be a process of its own. It holds every
-//! member's key, and it learns how to vote from the statements of the member that leads the master.
+//! member's key, and it learns how to vote from the vote vectors of the member that leads the master.
 //! Its core keeps the lanes, the backups and the ledger going.
 
 mod attacks;
@@ -17,8 +17,8 @@ mod observer;
 mod primary;
 mod proposer;
 mod roster;
-mod statements;
 mod strategy;
+mod vote_vectors;
 
 use std::sync::Arc;
 use std::time::Duration;

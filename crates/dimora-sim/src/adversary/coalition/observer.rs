@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     Cut, Digest, Height, InstanceId, NodeId, PeerMessage, Progress, ProposalCertificate, Signed,
-    SignedProposal, SignedStatement, Tip, ViewChange, Votes,
+    SignedProposal, SignedVoteVector, Tip, ViewChange, Votes,
 };
 
 use super::roster::Roster;
@@ -18,10 +18,10 @@ pub struct ReceivedViewChange {
 
 #[derive(Default)]
 pub struct Observer {
-    /// Each node's newest statement. This member's own is its core's.
-    pub statements: BTreeMap<NodeId, Arc<SignedStatement>>,
-    /// Each correct node's newest statement that has a prepare vote in the master.
-    pub prepare_statements: BTreeMap<NodeId, Arc<SignedStatement>>,
+    /// Each node's newest vote vector. This member's own is its core's.
+    pub vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
+    /// Each correct node's newest vote vector that has a prepare vote in the master.
+    pub prepare_vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
     /// Each correct node's newest announcement and master view change.
     pub announcements: BTreeMap<NodeId, Arc<Progress>>,
     pub view_changes: BTreeMap<NodeId, ReceivedViewChange>,
@@ -31,8 +31,8 @@ pub struct Observer {
     pub own_lane_tip: Tip,
 }
 
-pub fn get_master_votes(statement: &SignedStatement) -> Votes {
-    statement.votes[InstanceId::MASTER.index()]
+pub fn get_master_votes(vote_vector: &SignedVoteVector) -> Votes {
+    vote_vector.votes[InstanceId::MASTER.index()]
 }
 
 impl Observer {
@@ -40,14 +40,14 @@ impl Observer {
         let is_correct = !roster.is_member(from);
         let committee = &roster.committee;
         match message {
-            PeerMessage::Statement(statement)
-                if statement.signer() == from
-                    && statement.acks.len() == committee.node_count()
-                    && statement.votes.len() == committee.instance_count() =>
+            PeerMessage::VoteVector(vote_vector)
+                if vote_vector.signer() == from
+                    && vote_vector.acks.len() == committee.node_count()
+                    && vote_vector.votes.len() == committee.instance_count() =>
             {
-                self.statements.insert(from, statement.clone());
-                if is_correct && get_master_votes(statement).prepare != Tip::GENESIS {
-                    self.prepare_statements.insert(from, statement.clone());
+                self.vote_vectors.insert(from, vote_vector.clone());
+                if is_correct && get_master_votes(vote_vector).prepare != Tip::GENESIS {
+                    self.prepare_vote_vectors.insert(from, vote_vector.clone());
                 }
             }
             PeerMessage::Progress(progress)
@@ -106,8 +106,8 @@ impl Observer {
 
     /// Returns the highest tip of `lane` that a quorum has acked.
     pub fn get_acked_tip(&self, lane: usize, roster: &Roster) -> Tip {
-        let statements = self.statements.values();
-        let mut tips: Vec<_> = statements.map(|it| it.acks[lane].stored).collect();
+        let vote_vectors = self.vote_vectors.values();
+        let mut tips: Vec<_> = vote_vectors.map(|it| it.acks[lane].stored).collect();
         tips.sort_by_key(|tip| std::cmp::Reverse(tip.height));
         let tip = tips.get(roster.committee.quorum() - 1);
         tip.copied().unwrap_or(Tip::GENESIS)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dimora_types::{
     Link, NodeId, PeerMessage, ProposalCertificate, Reply, Signed, SignedBatch, SignedProposal,
-    SignedStatement, Tip, ViewChange,
+    SignedVoteVector, Tip, ViewChange,
 };
 
 use crate::random::Random;
@@ -40,7 +40,7 @@ impl<T: Clone> Recent<T> {
 
 #[derive(Default)]
 pub struct Archive {
-    pub statements: BTreeMap<NodeId, Recent<Arc<SignedStatement>>>,
+    pub vote_vectors: BTreeMap<NodeId, Recent<Arc<SignedVoteVector>>>,
     pub proposals: Recent<Arc<SignedProposal>>,
     pub batches: Recent<Arc<SignedBatch>>,
     pub replies: Recent<Arc<Reply>>,
@@ -50,19 +50,19 @@ pub struct Archive {
     links: HashMap<Tip, Link>,
 }
 
-/// Statements of different nodes, and the chain from the subject to the highest of their votes.
+/// Vote vectors of different nodes, and the chain from the subject to the highest of their votes.
 #[derive(Default)]
 pub struct Support {
-    pub statements: Vec<Arc<SignedStatement>>,
+    pub vote_vectors: Vec<Arc<SignedVoteVector>>,
     pub links: Vec<Link>,
 }
 
 impl Archive {
     pub fn record_message(&mut self, message: &PeerMessage) {
         match message {
-            PeerMessage::Statement(statement) => {
-                let known = self.statements.entry(statement.signer()).or_default();
-                known.push(statement.clone());
+            PeerMessage::VoteVector(vote_vector) => {
+                let known = self.vote_vectors.entry(vote_vector.signer()).or_default();
+                known.push(vote_vector.clone());
             }
             PeerMessage::Proposal(proposal) if self.record_link(proposal.compute_link()) => {
                 self.proposals.push(proposal.clone());
@@ -103,23 +103,23 @@ impl Archive {
         (tip == ancestor).then_some(path)
     }
 
-    /// Returns one statement of each of `nodes` whose vote is for `subject` or a descendant, all on
+    /// Returns one vote vector of each of `nodes` whose vote is for `subject` or a descendant, all on
     /// one branch.
     pub fn collect_support(
         &self,
         nodes: &[NodeId],
         subject: Tip,
-        get_vote: impl Fn(&SignedStatement) -> Option<Tip>,
+        get_vote: impl Fn(&SignedVoteVector) -> Option<Tip>,
     ) -> Support {
         let mut support = Support::default();
-        for known in nodes.iter().filter_map(|node| self.statements.get(node)) {
-            let found = known.0.iter().rev().find_map(|statement| {
-                let path = self.find_path(subject, get_vote(statement)?)?;
+        for known in nodes.iter().filter_map(|node| self.vote_vectors.get(node)) {
+            let found = known.0.iter().rev().find_map(|vote_vector| {
+                let path = self.find_path(subject, get_vote(vote_vector)?)?;
                 let is_on_branch = path.iter().zip(&support.links).all(|(new, old)| new == old);
-                is_on_branch.then_some((statement, path))
+                is_on_branch.then_some((vote_vector, path))
             });
-            if let Some((statement, path)) = found {
-                support.statements.push(statement.clone());
+            if let Some((vote_vector, path)) = found {
+                support.vote_vectors.push(vote_vector.clone());
                 if path.len() > support.links.len() {
                     support.links = path;
                 }
@@ -128,7 +128,7 @@ impl Archive {
         support
     }
 
-    pub fn get_newest_statement(&self, node: NodeId) -> Option<&Arc<SignedStatement>> {
-        self.statements.get(&node)?.0.back()
+    pub fn get_newest_vote_vector(&self, node: NodeId) -> Option<&Arc<SignedVoteVector>> {
+        self.vote_vectors.get(&node)?.0.back()
     }
 }

@@ -11,7 +11,7 @@ use dimora_consensus::{Input, Recipient};
 use dimora_types::{
     Ack, Batch, BlockCertificate, CutCertificate, Height, InstanceId, LaneProof, NewView, NodeId,
     PeerMessage, Phase, Proposal, ProposalCertificate, ReplySignature, SignedProposal,
-    SignedStatement, Statement, Timestamp, ViewCertificate, ViewChange, Votes, get_rank,
+    SignedVoteVector, Timestamp, ViewCertificate, ViewChange, VoteVector, Votes, get_rank,
 };
 
 use super::Signers;
@@ -39,24 +39,24 @@ impl Assembler {
         (context.random).choose_subset(others, committee.quorum() - self.signers.0.len())
     }
 
-    /// Adds the signers' statements, which hold what `edit` sets, and substitutes for absent `voters`.
+    /// Adds the signers' vote vectors, which hold what `edit` sets, and substitutes for absent `voters`.
     fn complete_support(
         &self,
         support: &mut Support,
         voters: &[NodeId],
         context: &mut Context,
-        edit: impl FnOnce(&mut Statement),
+        edit: impl FnOnce(&mut VoteVector),
     ) {
         if context.random.draw_bool(SUBSTITUTION_PROBABILITY) {
             for voter in voters {
-                if support.statements.iter().all(|it| it.signer() != *voter) {
-                    let substitute = self.archive.get_newest_statement(*voter);
-                    support.statements.extend(substitute.cloned());
+                if support.vote_vectors.iter().all(|it| it.signer() != *voter) {
+                    let substitute = self.archive.get_newest_vote_vector(*voter);
+                    support.vote_vectors.extend(substitute.cloned());
                 }
             }
         }
-        let statement = super::build_statement(context, edit);
-        (support.statements).extend(self.signers.sign_with_each(&statement));
+        let vote_vector = super::build_vote_vector(context, edit);
+        (support.vote_vectors).extend(self.signers.sign_with_each(&vote_vector));
     }
 
     fn build_proposal_certificate(&mut self, context: &mut Context) -> Option<PeerMessage> {
@@ -67,17 +67,17 @@ impl Assembler {
             context.random.choose_value(&phases),
             self.draw_voters(context),
         );
-        let get_vote = |it: &SignedStatement| Some(it.votes.get(index)?.get_tip(phase));
+        let get_vote = |it: &SignedVoteVector| Some(it.votes.get(index)?.get_tip(phase));
         let mut support = self.archive.collect_support(&voters, tip, get_vote);
-        self.complete_support(&mut support, &voters, context, |statement| {
-            if let Some(votes) = statement.votes.get_mut(index) {
+        self.complete_support(&mut support, &voters, context, |vote_vector| {
+            if let Some(votes) = vote_vector.votes.get_mut(index) {
                 (votes.view, votes.voted_view, votes.prepare, votes.commit) =
                     (view, view, tip, tip);
             }
         });
         let certificate = Arc::new(ProposalCertificate {
             proposal,
-            statements: support.statements,
+            vote_vectors: support.vote_vectors,
             links: support.links,
         });
         Some(match context.random.choose_value(&phases) {
@@ -89,10 +89,10 @@ impl Assembler {
     fn build_lane_certificate(&mut self, context: &mut Context) -> Option<PeerMessage> {
         let batch = self.archive.batches.draw_value(&mut context.random)?;
         let (lane, tip, voters) = (batch.lane(), batch.tip(), self.draw_voters(context));
-        let get_vote = |it: &SignedStatement| Some(it.acks.get(lane.index())?.stored);
+        let get_vote = |it: &SignedVoteVector| Some(it.acks.get(lane.index())?.stored);
         let mut support = self.archive.collect_support(&voters, tip, get_vote);
-        self.complete_support(&mut support, &voters, context, |statement| {
-            if let Some(ack) = statement.acks.get_mut(lane.index()) {
+        self.complete_support(&mut support, &voters, context, |vote_vector| {
+            if let Some(ack) = vote_vector.acks.get_mut(lane.index()) {
                 *ack = Ack {
                     stored: tip,
                     verified_height: Height::MAX,
@@ -102,11 +102,11 @@ impl Assembler {
         let proof = LaneProof {
             lane,
             tip,
-            statement_indices: (0..support.statements.len() as u16).collect(),
+            vote_vector_indices: (0..support.vote_vectors.len() as u16).collect(),
             links: support.links,
         };
         Some(PeerMessage::CutCertificate(Arc::new(CutCertificate {
-            statements: support.statements,
+            vote_vectors: support.vote_vectors,
             lanes: vec![proof],
         })))
     }
@@ -114,20 +114,20 @@ impl Assembler {
     /// It is valid as soon as f+1 correct nodes have voted to leave the view.
     fn build_view_certificate(&mut self, context: &mut Context) -> Option<PeerMessage> {
         let voters = self.draw_voters(context).into_iter();
-        let newest = voters.filter_map(|it| self.archive.get_newest_statement(it));
-        let mut statements: Vec<_> = newest.cloned().collect();
+        let newest = voters.filter_map(|it| self.archive.get_newest_vote_vector(it));
+        let mut vote_vectors: Vec<_> = newest.cloned().collect();
         let instances: Vec<_> = context.identity.committee.instances().collect();
         let instance = context.random.choose_value(&instances);
-        let votes = (statements.iter()).filter_map(|it| it.votes.get(instance.index()));
+        let votes = (vote_vectors.iter()).filter_map(|it| it.votes.get(instance.index()));
         let view = votes.map(|votes| votes.voted_view).max()?;
-        let statement = super::build_statement(context, |statement| {
-            statement.votes[instance.index()].voted_view = view;
+        let vote_vector = super::build_vote_vector(context, |vote_vector| {
+            vote_vector.votes[instance.index()].voted_view = view;
         });
-        statements.extend(self.signers.sign_with_each(&statement));
+        vote_vectors.extend(self.signers.sign_with_each(&vote_vector));
         Some(PeerMessage::ViewCertificate(Arc::new(ViewCertificate {
             instance,
             view,
-            statements,
+            vote_vectors,
         })))
     }
 
@@ -216,10 +216,14 @@ impl Assembler {
     /// Repeats a peer's acks and votes as this node's own, and commits whatever it has prepared.
     fn build_echo(&mut self, context: &mut Context) -> Option<PeerMessage> {
         let voter = *self.draw_voters(context).first()?;
-        let mut echo = self.archive.get_newest_statement(voter)?.content().clone();
+        let mut echo = self
+            .archive
+            .get_newest_vote_vector(voter)?
+            .content()
+            .clone();
         echo.sequence = (self
             .archive
-            .get_newest_statement(context.identity.node)?
+            .get_newest_vote_vector(context.identity.node)?
             .sequence)
             .saturating_add(1);
         for Votes {
@@ -228,7 +232,7 @@ impl Assembler {
         {
             *commit = *prepare;
         }
-        Some(PeerMessage::Statement(context.identity.sign(echo)))
+        Some(PeerMessage::VoteVector(context.identity.sign(echo)))
     }
 }
 

@@ -8,7 +8,7 @@ mod inflate;
 
 use std::sync::Arc;
 
-use dimora_types::{Ack, NodeId, Signable, Signed, Statement, Votes};
+use dimora_types::{Ack, NodeId, Signable, Signed, VoteVector, Votes};
 
 use self::assembler::Assembler;
 use self::false_evidence::FalseEvidence;
@@ -53,14 +53,14 @@ impl Signers {
     }
 }
 
-/// Returns a statement that is empty apart from what `edit` sets.
-fn build_statement(context: &Context, edit: impl FnOnce(&mut Statement)) -> Statement {
+/// Returns a vote vector that is empty apart from what `edit` sets.
+fn build_vote_vector(context: &Context, edit: impl FnOnce(&mut VoteVector)) -> VoteVector {
     let committee = &context.identity.committee;
-    let mut statement = Statement {
+    let mut vote_vector = VoteVector {
         sequence: 1,
         acks: vec![Ack::default(); committee.node_count()],
         votes: vec![Votes::default(); committee.instance_count()],
     };
-    edit(&mut statement);
-    statement
+    edit(&mut vote_vector);
+    vote_vector
 }

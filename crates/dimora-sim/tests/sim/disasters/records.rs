@@ -71,7 +71,7 @@ fn sign_lock(cluster: &ClusterFile, record: &EraRecord, view: View) -> ProposalC
         time: Some(Timestamp(0)),
     };
     let proposal = Arc::new(Signed::sign(proposal, primary, &get_key(primary), era_id));
-    let content = Statement {
+    let content = VoteVector {
         sequence: 1,
         acks: vec![Default::default(); committee.node_count()],
         votes: vec![
@@ -86,7 +86,7 @@ fn sign_lock(cluster: &ClusterFile, record: &EraRecord, view: View) -> ProposalC
     let sign_vote = |node| Arc::new(Signed::sign(content.clone(), node, &get_key(node), era_id));
     ProposalCertificate {
         proposal,
-        statements: committee
+        vote_vectors: committee
             .nodes()
             .take(committee.quorum())
             .map(sign_vote)

@@ -130,7 +130,7 @@ fn build_chain(mut tip: Tip, length: usize) -> Vec<Link> {
     (0..length).map(build_link).collect()
 }
 
-/// Returns a certificate of `lane` with a statement of every node and the most links that a node accepts.
+/// Returns a certificate of `lane` with a vote vector of every node and the most links that a node accepts.
 fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCertificate> {
     let (committee, links) = (
         simulation.committee(),
@@ -140,9 +140,9 @@ fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCe
         links[MAX_LINK_COUNT / 3].parent,
         links[MAX_LINK_COUNT - 1].compute_tip(),
     );
-    let sign_statement = |signer: NodeId| {
+    let sign_vote_vector = |signer: NodeId| {
         let stored = if signer == NodeId(1) { last_tip } else { tip };
-        simulation.get_identity(signer).sign(Statement {
+        simulation.get_identity(signer).sign(VoteVector {
             sequence: lane.0.into(),
             acks: vec![
                 Ack {
@@ -154,13 +154,13 @@ fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCe
             votes: vec![Votes::default(); committee.instance_count()],
         })
     };
-    let statement_indices = (0..committee.node_count() as u16).collect();
+    let vote_vector_indices = (0..committee.node_count() as u16).collect();
     Arc::new(CutCertificate {
-        statements: committee.nodes().map(sign_statement).collect(),
+        vote_vectors: committee.nodes().map(sign_vote_vector).collect(),
         lanes: vec![LaneProof {
             lane,
             tip,
-            statement_indices,
+            vote_vector_indices,
             links,
         }],
     })

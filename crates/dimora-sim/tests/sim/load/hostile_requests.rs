@@ -50,13 +50,13 @@ struct RequestRotation;
 
 impl Behavior for RequestRotation {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
-        let PeerMessage::Statement(statement) = message else {
+        let PeerMessage::VoteVector(vote_vector) = message else {
             return Verdict::Pass;
         };
-        let mut content = statement.content().clone();
+        let mut content = vote_vector.content().clone();
         let votes = &mut content.votes[InstanceId::MASTER.index()];
         votes.voted_view = votes.view.next_rotation();
-        Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+        Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
     }
 }
 

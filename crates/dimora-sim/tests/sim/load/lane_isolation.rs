@@ -58,14 +58,14 @@ impl Behavior for WithholdAcrossEpochs {
                     ..Progress::clone(progress)
                 })))
             }
-            PeerMessage::Statement(statement) if batch_count >= 10 => {
-                let mut content = statement.content().clone();
+            PeerMessage::VoteVector(vote_vector) if batch_count >= 10 => {
+                let mut content = vote_vector.content().clone();
                 let stored = get_next_epoch_origin(self.executed_height).expect("epochs remain");
                 content.acks[context.identity.node.index()] = Ack {
                     stored,
                     verified_height: stored.height,
                 };
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             _ => Verdict::Pass,
         }

@@ -33,7 +33,7 @@ fn recovered_node_acks_a_lane_whose_owner_returns_late() -> TestResult {
     check_bare_quorum(&mut simulation, NODE, from_s(5))
 }
 
-/// The peers save the newest statements only at a checkpoint, and here they reach none.
+/// The peers save the newest vote vectors only at a checkpoint, and here they reach none.
 #[test]
 fn empty_disk_is_noticed_after_a_power_loss_on_all_nodes() -> TestResult {
     let mut config = build_small_config(2, 4);

@@ -144,10 +144,10 @@ impl Behavior for SendEmptyAnswers {
         context: &mut Context,
     ) -> Verdict {
         match message {
-            PeerMessage::Statement(statement) if peer == VICTIM => {
-                let mut content = statement.content().clone();
+            PeerMessage::VoteVector(vote_vector) if peer == VICTIM => {
+                let mut content = vote_vector.content().clone();
                 content.acks[OWNER.index()] = Default::default();
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             PeerMessage::EndOfAnswer(_) => Verdict::Pass,
             PeerMessage::CutCertificate(_) => Verdict::Drop,

@@ -88,7 +88,7 @@ fn founders_restart_before_the_first_block_without_an_authorization() -> TestRes
 fn authorization_ends_with_its_process() -> TestResult {
     let mut simulation = start_unfounded_cluster(4)?;
     list_nodes(0..4).for_each(|node| simulation.crash_node(node, CrashKind::Kill));
-    // Alone, the node completes no probe, and so signs no statement.
+    // Alone, the node completes no probe, and so signs no vote vector.
     simulation.start_node(NodeId(0));
     simulation.run_for(from_ms(100))?;
     simulation.authorize_founding(NodeId(0));
@@ -114,7 +114,7 @@ fn reinstalled_quorum_starts_no_second_ledger() -> TestResult {
     Ok(())
 }
 
-/// Shows its own statement to a starting node, and hides that the node has ever voted.
+/// Shows its own vote vector to a starting node, and hides that the node has ever voted.
 struct HideEarlierVotes;
 
 impl Behavior for HideEarlierVotes {
@@ -127,7 +127,7 @@ impl Behavior for HideEarlierVotes {
             _ => return Verdict::Pass,
         };
         let response = ProbeResponse {
-            newest_statement: None,
+            newest_vote_vector: None,
             locks: Vec::new(),
             ..ProbeResponse::clone(response)
         };

@@ -50,9 +50,9 @@ impl RecordSends {
         std::mem::take(&mut self.messages.lock().unwrap())
     }
 
-    fn take_statements(&self) -> Vec<Arc<SignedStatement>> {
+    fn take_vote_vectors(&self) -> Vec<Arc<SignedVoteVector>> {
         let select = |message| match message {
-            PeerMessage::Statement(statement) => Some(statement),
+            PeerMessage::VoteVector(vote_vector) => Some(vote_vector),
             _ => None,
         };
         self.take_messages()
@@ -137,15 +137,15 @@ fn node_signs_no_view_change_until_a_quorum_has_entered_the_view() -> TestResult
     let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
     let sends = RecordSends::attach(&simulation, |_| false);
     simulation.run_for(from_ms(100))?;
-    let mut statement = sends.take_statements().pop().unwrap().content().clone();
+    let mut vote_vector = sends.take_vote_vectors().pop().unwrap().content().clone();
     let view = InstanceView::from(View(1));
-    statement.votes[0].voted_view = view;
+    vote_vector.votes[0].voted_view = view;
     let peers = [0, 1, 3].map(NodeId);
-    let statements = peers.map(|peer| simulation.get_identity(peer).sign(statement.clone()));
+    let vote_vectors = peers.map(|peer| simulation.get_identity(peer).sign(vote_vector.clone()));
     let message = PeerMessage::ViewCertificate(Arc::new(ViewCertificate {
         instance: InstanceId::MASTER,
         view,
-        statements: statements.to_vec(),
+        vote_vectors: vote_vectors.to_vec(),
     }));
     let sides = vec![peers.to_vec(), vec![NODE]];
     let partition = simulation.start_fault(Fault::Partition { sides });
@@ -165,7 +165,7 @@ fn node_signs_no_view_change_until_a_quorum_has_entered_the_view() -> TestResult
 }
 
 /// A start under fast clocks leaves the sequence numbers ahead of the true time. No peer sees the
-/// statements of the first recovery, so both recoveries are shown the same number.
+/// vote vectors of the first recovery, so both recoveries are shown the same number.
 #[test]
 fn two_recoveries_after_a_clock_error_use_different_sequence_numbers() -> TestResult {
     for step_ms in [30_000, 7 * 86_400_000] {
@@ -176,14 +176,14 @@ fn two_recoveries_after_a_clock_error_use_different_sequence_numbers() -> TestRe
         simulation.run_for(from_s(1))?;
         (faults.into_iter()).for_each(|fault| simulation.stop_fault(fault));
         simulation.check_progress(from_s(10))?;
-        let sends = RecordSends::attach(&simulation, |it| matches!(it, PeerMessage::Statement(_)));
+        let sends = RecordSends::attach(&simulation, |it| matches!(it, PeerMessage::VoteVector(_)));
         let mut sequences = Vec::new();
         for _ in 0..2 {
             wipe_node(&mut simulation, NODE);
             simulation.await_role(NODE, Role::Voting, from_s(30))?;
             simulation.run_for(from_ms(100))?;
-            let statements = sends.take_statements().into_iter();
-            sequences.push(statements.map(|it| it.sequence).collect::<BTreeSet<_>>());
+            let vote_vectors = sends.take_vote_vectors().into_iter();
+            sequences.push(vote_vectors.map(|it| it.sequence).collect::<BTreeSet<_>>());
         }
         assert!(sequences.iter().all(|set| !set.is_empty()));
         assert!(sequences[0].is_disjoint(&sequences[1]), "step_ms {step_ms}");
@@ -192,15 +192,15 @@ fn two_recoveries_after_a_clock_error_use_different_sequence_numbers() -> TestRe
 }
 
 #[test]
-fn votes_count_although_a_lost_statement_with_a_higher_sequence_number_arrives_late() -> TestResult
+fn votes_count_although_a_lost_vote_vector_with_a_higher_sequence_number_arrives_late() -> TestResult
 {
     for sequence in [u64::MAX / 4, u64::MAX] {
         let (mut simulation, _) = start_cluster(build_small_config(6, 4))?;
         let sends = RecordSends::attach(&simulation, |_| false);
         simulation.run_for(from_ms(100))?;
-        let statement = simulation.get_identity(NODE).sign(Statement {
+        let vote_vector = simulation.get_identity(NODE).sign(VoteVector {
             sequence,
-            ..sends.take_statements().pop().unwrap().content().clone()
+            ..sends.take_vote_vectors().pop().unwrap().content().clone()
         });
         // Only a node that was hostile has signed the greatest number, and it must reuse it.
         if sequence == u64::MAX {
@@ -209,7 +209,7 @@ fn votes_count_although_a_lost_statement_with_a_higher_sequence_number_arrives_l
         wipe_node(&mut simulation, NODE);
         simulation.await_role(NODE, Role::Voting, from_s(30))?;
         for peer in [0, 1, 3].map(NodeId) {
-            let (from, message) = (NODE, PeerMessage::Statement(statement.clone()));
+            let (from, message) = (NODE, PeerMessage::VoteVector(vote_vector.clone()));
             let inputs = vec![Input::Message { from, message }];
             add_behavior(&simulation, peer, InjectInputs(inputs));
         }

@@ -164,14 +164,14 @@ impl Behavior for EndFirstEpoch {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         match message {
             PeerMessage::Batch(_) => Verdict::Drop,
-            PeerMessage::Statement(statement) => {
-                let mut content = statement.content().clone();
+            PeerMessage::VoteVector(vote_vector) => {
+                let mut content = vote_vector.content().clone();
                 let stored = get_next_epoch_origin(0).expect("a second epoch exists");
                 content.acks[context.identity.node.index()] = Ack {
                     stored,
                     verified_height: stored.height,
                 };
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             _ => Verdict::Pass,
         }
@@ -184,7 +184,7 @@ struct HideAcks(NodeId);
 impl Behavior for HideAcks {
     fn filter_send(&mut self, peer: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
         match message {
-            PeerMessage::Statement(_) if peer != self.0 => Verdict::Drop,
+            PeerMessage::VoteVector(_) if peer != self.0 => Verdict::Drop,
             _ => Verdict::Pass,
         }
     }

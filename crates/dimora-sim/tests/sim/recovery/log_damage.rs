@@ -79,15 +79,15 @@ struct LaneRecord {
     written_batches: Vec<Tip>,
 }
 
-/// Records the node's acks and writes in the lane of `OWNER`, and keeps its statements from its peers.
+/// Records the node's acks and writes in the lane of `OWNER`, and keeps its vote vectors from its peers.
 struct RecordLane(Arc<Mutex<LaneRecord>>);
 
 impl Behavior for RecordLane {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
-        let PeerMessage::Statement(statement) = message else {
+        let PeerMessage::VoteVector(vote_vector) = message else {
             return Verdict::Pass;
         };
-        let ack = statement.acks[OWNER.index()].stored;
+        let ack = vote_vector.acks[OWNER.index()].stored;
         self.0.lock().unwrap().sent_acks.push(ack);
         Verdict::Drop
     }

@@ -122,7 +122,7 @@ fn primary_resigns_although_the_lane_of_its_unproven_proposal_starts_a_new_epoch
     let (simulation, owner) = (&mut cluster.simulation, cluster.owner);
     add_behavior(simulation, owner, EndFirstEpoch);
     // Without its peers' acks the owner cannot form the certificate again.
-    let is_ack = |message: &PeerMessage| matches!(message, PeerMessage::Statement(_));
+    let is_ack = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(_));
     add_behavior(simulation, owner, DropInputs(is_ack));
     simulation.run_for(from_ms(500))?;
     simulation.start_node(owner);

@@ -13,7 +13,7 @@ const NODE: NodeId = NodeId(2);
 
 #[derive(Default)]
 struct Observations {
-    /// The acks of the node's last statement.
+    /// The acks of the node's last vote vector.
     acks: Vec<Tip>,
     ack_floors: Vec<Height>,
     master_floor: Option<Rank>,
@@ -27,8 +27,8 @@ impl Behavior for Observe {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
         let mut observations = self.0.lock().unwrap();
         match message {
-            PeerMessage::Statement(statement) => {
-                observations.acks = statement.acks.iter().map(|ack| ack.stored).collect();
+            PeerMessage::VoteVector(vote_vector) => {
+                observations.acks = vote_vector.acks.iter().map(|ack| ack.stored).collect();
             }
             PeerMessage::Reply(_) => observations.reply_count += 1,
             _ => {}
@@ -174,7 +174,7 @@ fn node_replies_to_a_recent_block_that_arrives_with_its_certificate() -> TestRes
     let filter = DropInputs(|message| {
         matches!(
             message,
-            PeerMessage::Statement(_) | PeerMessage::CommitCertificate(_)
+            PeerMessage::VoteVector(_) | PeerMessage::CommitCertificate(_)
         )
     });
     let filter = simulation

@@ -11,7 +11,7 @@ use crate::support::*;
 
 const NODE: NodeId = NodeId(2);
 
-/// The node's lane is idle, and the peers forget its statements in the second crash.
+/// The node's lane is idle, and the peers forget its vote vectors in the second crash.
 #[test]
 fn loss_that_a_peer_has_shown_survives_a_power_loss_on_all_nodes() -> TestResult {
     let mut config = build_small_config(1, 4);

@@ -95,7 +95,7 @@ fn node_with_empty_or_old_disk_reports_it_and_rejoins() -> TestResult {
     Ok(())
 }
 
-/// The peers have forgotten the node's statements, so only their acks of its lane show the loss.
+/// The peers have forgotten the node's vote vectors, so only their acks of its lane show the loss.
 #[test]
 fn restart_after_catching_up_does_not_hide_an_old_disk() -> TestResult {
     let mut config = build_small_config(4, 4);

@@ -8,7 +8,7 @@ use dimora_consensus::{
 };
 use dimora_types::{
     Committee, Digest, NodeId, PeerMessage, ProbeResponse, RecoveredState, SecretKey, Signed,
-    SignedStatement, Statement, Timestamp, View, encode,
+    SignedVoteVector, Timestamp, View, VoteVector, encode,
 };
 
 use crate::support::build_echo;
@@ -24,14 +24,14 @@ fn build_committee(peer_key_seed: u8) -> Arc<Committee> {
     Arc::new(Committee::new(Digest::default(), &nodes).unwrap())
 }
 
-fn sign_statement(key_seed: u8, sequence: u64) -> Arc<SignedStatement> {
-    let statement = Statement {
+fn sign_vote_vector(key_seed: u8, sequence: u64) -> Arc<SignedVoteVector> {
+    let vote_vector = VoteVector {
         sequence,
         acks: vec![Default::default(); 4],
         votes: vec![Default::default(); 2],
     };
     let key = derive_key(key_seed);
-    Arc::new(Signed::sign(statement, PEER, &key, &Digest::default()))
+    Arc::new(Signed::sign(vote_vector, PEER, &key, &Digest::default()))
 }
 
 struct Driver {
@@ -91,35 +91,35 @@ impl Driver {
         response
     }
 
-    /// Delivers `statement`, and returns whether the core then holds it as the peer's newest.
-    fn offer_statement(&mut self, statement: Arc<SignedStatement>) -> bool {
-        self.deliver_message(PeerMessage::Statement(statement.clone()));
+    /// Delivers `vote_vector`, and returns whether the core then holds it as the peer's newest.
+    fn offer_vote_vector(&mut self, vote_vector: Arc<SignedVoteVector>) -> bool {
+        self.deliver_message(PeerMessage::VoteVector(vote_vector.clone()));
         let response = self.deliver_message(PeerMessage::Probe { nonce: 1 });
-        response.unwrap().newest_statement == Some(statement)
+        response.unwrap().newest_vote_vector == Some(vote_vector)
     }
 }
 
 #[test]
-fn statement_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() {
+fn vote_vector_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() {
     let mut driver = Driver::new(RecoveredState::default());
     driver.deliver_message(PeerMessage::Probe { nonce: 1 });
-    assert!(driver.offer_statement(sign_statement(1, u64::MAX)));
+    assert!(driver.offer_vote_vector(sign_vote_vector(1, u64::MAX)));
     let input = Input::KeysChanged(build_committee(9));
     driver.replica.handle_input(input, driver.now);
-    assert!(driver.offer_statement(sign_statement(9, 5)));
-    assert!(!driver.offer_statement(sign_statement(9, 4)));
+    assert!(driver.offer_vote_vector(sign_vote_vector(9, 5)));
+    assert!(!driver.offer_vote_vector(sign_vote_vector(9, 4)));
 }
 
-/// The orphan statement may have been sent, so the older one could give a recovering peer too low a floor.
+/// The orphan vote vector may have been sent, so the older one could give a recovering peer too low a floor.
 /// The orphan without a new vote is the control.
 #[test]
-fn probe_response_shows_no_statement_whose_votes_are_outdated() {
+fn probe_response_shows_no_vote_vector_whose_votes_are_outdated() {
     for voted_view in [View(0), View(1)] {
-        let encode_own = |statement| {
-            let own = Signed::sign(statement, NodeId(0), &derive_key(0), &Digest::default());
-            vec![encode(&JournalRecord::Statement(Arc::new(own)))]
+        let encode_own = |vote_vector| {
+            let own = Signed::sign(vote_vector, NodeId(0), &derive_key(0), &Digest::default());
+            vec![encode(&JournalRecord::VoteVector(Arc::new(own)))]
         };
-        let [whole, mut orphan] = [1, 2].map(|it| sign_statement(0, it).content().clone());
+        let [whole, mut orphan] = [1, 2].map(|it| sign_vote_vector(0, it).content().clone());
         orphan.votes[0].voted_view = voted_view.into();
         let mut driver = Driver::new(RecoveredState {
             journal_records: encode_own(whole),
@@ -130,7 +130,7 @@ fn probe_response_shows_no_statement_whose_votes_are_outdated() {
         let probe = PeerMessage::Probe { nonce: 1 };
         let response = (0..2).find_map(|_| driver.deliver_message(probe.clone()));
         assert_eq!(
-            response.unwrap().own_statement.is_some(),
+            response.unwrap().own_vote_vector.is_some(),
             voted_view == View(0)
         );
     }

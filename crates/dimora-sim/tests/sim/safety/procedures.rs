@@ -42,9 +42,9 @@ fn node_that_missed_a_revocation_stores_no_block_from_the_revoked_key() -> TestR
     revoke_keys(true)
 }
 
-/// Its journal holds a statement under the revoked key, which it must not send again.
+/// Its journal holds a vote vector under the revoked key, which it must not send again.
 #[test]
-fn node_whose_key_was_revoked_while_it_was_down_repeats_no_old_statement() -> TestResult {
+fn node_whose_key_was_revoked_while_it_was_down_repeats_no_old_vote_vector() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(4, 4))?;
     let node = NodeId(3);
     simulation.crash_node(node, CrashKind::Kill);

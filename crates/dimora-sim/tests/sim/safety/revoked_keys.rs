@@ -146,19 +146,19 @@ fn base_with_a_revoked_key_counts_only_on_the_chain_of_the_own_lock() -> TestRes
         prepare: proposal.tip(),
         ..Votes::default()
     };
-    let statement = Statement {
+    let vote_vector = VoteVector {
         sequence: 1,
         acks: vec![Ack::default(); 4],
         votes: vec![votes; 2],
     };
-    let sign_statement = |index| {
+    let sign_vote_vector = |index| {
         simulation
             .get_identity(NodeId(index))
-            .sign(statement.clone())
+            .sign(vote_vector.clone())
     };
     let base = ProposalCertificate {
         proposal,
-        statements: (0..3).map(sign_statement).collect(),
+        vote_vectors: (0..3).map(sign_vote_vector).collect(),
         links: Vec::new(),
     };
     let view_change = ViewChange {
@@ -252,7 +252,7 @@ fn node_with_a_new_key_and_an_empty_disk_recovers_in_an_idle_cluster() -> TestRe
 fn node_that_has_missed_a_rotation_of_keys_completes_a_quorum_after_a_power_loss() -> TestResult {
     for revoked_count in [0, 4] {
         let mut config = build_small_config(17, 7);
-        // The statements in a recent checkpoint could complete a commit certificate.
+        // The vote vectors in a recent checkpoint could complete a commit certificate.
         config.consensus.checkpoint_bytes = usize::MAX;
         let (mut simulation, _) = start_cluster(config)?;
         let node = NodeId(6);
@@ -289,7 +289,7 @@ fn peer_is_not_blamed_for_relaying_messages_under_a_revoked_key() -> TestResult 
         voted_view: view,
         ..Votes::default()
     };
-    let statement = Statement {
+    let vote_vector = VoteVector {
         sequence: u64::MAX / 2,
         acks: vec![Ack::default(); 4],
         votes: vec![votes; 2],
@@ -297,7 +297,7 @@ fn peer_is_not_blamed_for_relaying_messages_under_a_revoked_key() -> TestResult 
     let certificate = ViewCertificate {
         instance,
         view,
-        statements: (signers.iter().map(|it| it.sign(statement.clone()))).collect(),
+        vote_vectors: (signers.iter().map(|it| it.sign(vote_vector.clone()))).collect(),
     };
     let view_change = signers[0].sign(ViewChange {
         instance,
@@ -319,7 +319,7 @@ fn peer_is_not_blamed_for_relaying_messages_under_a_revoked_key() -> TestResult 
         // It was read from the old connection, and is checked only at the next group commit.
         (
             NodeId(0),
-            PeerMessage::Statement(signers[0].sign(statement)),
+            PeerMessage::VoteVector(signers[0].sign(vote_vector)),
         ),
     ];
     let inputs = messages.map(|(from, message)| Input::Message { from, message });
@@ -359,7 +359,7 @@ fn stored_vote_for_a_view_stops_counting_when_its_key_is_revoked() -> TestResult
             ..Votes::default()
         };
         let [first_vote, second_vote] = [NodeId(0), NodeId(1)].map(|from| {
-            let message = PeerMessage::Statement(simulation.get_identity(from).sign(Statement {
+            let message = PeerMessage::VoteVector(simulation.get_identity(from).sign(VoteVector {
                 sequence: u64::MAX / 2,
                 acks: vec![Ack::default(); 4],
                 votes: vec![votes; 2],

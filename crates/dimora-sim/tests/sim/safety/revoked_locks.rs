@@ -57,15 +57,15 @@ pub fn build_certificate(
         prepare: proposal.tip(),
         commit: proposal.tip(),
     };
-    let statement = Statement {
+    let vote_vector = VoteVector {
         sequence: 1,
         acks: vec![Ack::default(); committee.node_count()],
         votes: vec![votes; committee.instance_count()],
     };
-    let statements = signers.iter().map(|it| it.sign(statement.clone()));
+    let vote_vectors = signers.iter().map(|it| it.sign(vote_vector.clone()));
     Arc::new(ProposalCertificate {
         proposal: proposal.clone(),
-        statements: statements.collect(),
+        vote_vectors: vote_vectors.collect(),
         links: Vec::new(),
     })
 }
@@ -151,7 +151,7 @@ fn voter_that_lacks_the_ancestors_of_a_base_with_a_revoked_key_obtains_them() ->
 /// The last `lagging_count` correct nodes have not executed the key change when they receive that lock.
 pub fn hide_locks_in_two_views(
     is_revoked: bool,
-    sends_statements: bool,
+    sends_vote_vectors: bool,
     lagging_count: usize,
 ) -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(14, 7))?;
@@ -216,12 +216,12 @@ pub fn hide_locks_in_two_views(
                 PeerMessage::Proposal(second.clone()),
             ];
             inputs.extend(build_inputs(successor.node, start));
-            if sends_statements {
+            if sends_vote_vectors {
                 for signer in &hostile {
-                    let mut statement = second_lock.statements[0].content().clone();
-                    statement.sequence = u64::MAX / 2;
-                    statement.votes[0].commit = Tip::GENESIS;
-                    let message = PeerMessage::Statement(signer.sign(statement));
+                    let mut vote_vector = second_lock.vote_vectors[0].content().clone();
+                    vote_vector.sequence = u64::MAX / 2;
+                    vote_vector.votes[0].commit = Tip::GENESIS;
+                    let message = PeerMessage::VoteVector(signer.sign(vote_vector));
                     inputs.extend(build_inputs(signer.node, [message]));
                 }
             } else {

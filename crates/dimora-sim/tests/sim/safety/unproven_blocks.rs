@@ -71,7 +71,7 @@ fn block_with_replies_alone_is_executed_but_neither_signed_nor_acked() -> TestRe
     assert!(get_block_height(&simulation, node) > first_height + 20);
     let is_reply = |message: &PeerMessage| matches!(message, PeerMessage::Reply(_));
     assert_eq!(sends.count_messages(is_reply), 0);
-    let has_new_ack = |message: &PeerMessage| matches!(message, PeerMessage::Statement(it) if it.acks[0].stored.height > cut.0[0].height);
+    let has_new_ack = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(it) if it.acks[0].stored.height > cut.0[0].height);
     assert_eq!(sends.count_messages(has_new_ack), 0);
 
     simulation.get_adversary(node).stop(filter);
@@ -135,7 +135,7 @@ fn forged_tail_in_the_log_certifies_no_tip() -> TestResult {
     add_behavior(&simulation, primary, behavior);
     simulation.run_for(from_s(1))?;
     let tip = sent.lock().unwrap().unwrap();
-    let is_prepare = |message: &PeerMessage| matches!(message, PeerMessage::Statement(it) if it.votes[0].prepare == tip);
+    let is_prepare = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(it) if it.votes[0].prepare == tip);
     assert_eq!(sends.count_messages(is_prepare), 0);
     Ok(())
 }

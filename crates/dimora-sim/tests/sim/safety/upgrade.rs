@@ -31,26 +31,26 @@ fn start_with_old_proposal(
         prepare: proposal.tip(),
         ..Votes::default()
     };
-    let statement = Statement {
+    let vote_vector = VoteVector {
         sequence: 1,
         acks: vec![Ack::default(); 4],
         votes: vec![votes, Votes::default()],
     };
-    let sign_statement = |index| {
+    let sign_vote_vector = |index| {
         simulation
             .get_identity(NodeId(index))
-            .sign(statement.clone())
+            .sign(vote_vector.clone())
     };
-    let statements: Vec<_> = (0..voter_count).map(sign_statement).collect();
-    for own in &statements {
+    let vote_vectors: Vec<_> = (0..voter_count).map(sign_vote_vector).collect();
+    for own in &vote_vectors {
         let mut records = vec![
             JournalRecord::Proposal(proposal.clone()),
-            JournalRecord::Statement(own.clone()),
+            JournalRecord::VoteVector(own.clone()),
         ];
-        if statements.len() >= simulation.committee().quorum() {
+        if vote_vectors.len() >= simulation.committee().quorum() {
             records.push(JournalRecord::Lock(Arc::new(ProposalCertificate {
                 proposal: proposal.clone(),
-                statements: statements.clone(),
+                vote_vectors: vote_vectors.clone(),
                 links: Vec::new(),
             })));
         }
@@ -96,7 +96,7 @@ fn lock_of_an_earlier_version_becomes_a_block_in_its_own_view_and_as_a_base() ->
         if is_primary_down {
             simulation.crash_node(NodeId(0), dimora_sim::CrashKind::Kill);
             // Without commits of view 0, the lock reaches a block only through the next view.
-            let is_commit = |message: &PeerMessage| matches!(message, PeerMessage::Statement(it) if it.votes[0].voted_view.master == View(0));
+            let is_commit = |message: &PeerMessage| matches!(message, PeerMessage::VoteVector(it) if it.votes[0].voted_view.master == View(0));
             (1..4)
                 .for_each(|index| add_behavior(&simulation, NodeId(index), DropInputs(is_commit)));
         }

@@ -8,7 +8,7 @@ use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{
     Ack, Batch, CutCertificate, Fetch, Height, LaneProof, NodeId, PeerMessage, Proposal,
-    SignedBatch, SignedStatement, Tip, get_next_epoch_origin,
+    SignedBatch, SignedVoteVector, Tip, get_next_epoch_origin,
 };
 
 use crate::support::*;
@@ -37,7 +37,7 @@ struct HideTips {
     is_answering: bool,
     batches: Vec<Arc<SignedBatch>>,
     /// The holders' acks of the last batch.
-    statements: Vec<Arc<SignedStatement>>,
+    vote_vectors: Vec<Arc<SignedVoteVector>>,
     is_origin_certified: bool,
     /// The last of the core's proposals that was replaced, and the tip of the chain that was sent.
     substitute: Option<(Height, Tip)>,
@@ -45,25 +45,28 @@ struct HideTips {
 
 impl HideTips {
     fn has_acks(&self) -> bool {
-        self.statements.len() == HOLDERS.len()
+        self.vote_vectors.len() == HOLDERS.len()
     }
 
     fn send_certificate(&self, peer: NodeId, height: Height, context: &mut Context) {
         let Some(batch) = self.batches.iter().find(|batch| batch.height() == height) else {
             return;
         };
-        let mut statements = self.statements.clone();
-        let mut hidden = statements[0].content().clone();
+        let mut vote_vectors = self.vote_vectors.clone();
+        let mut hidden = vote_vectors[0].content().clone();
         hidden.acks[PRIMARY.index()] = build_ack(hidden.acks[PRIMARY.index()].stored);
-        statements.push(context.identity.sign(hidden));
+        vote_vectors.push(context.identity.sign(hidden));
         let descendants = self.batches[height as usize..].iter();
         let lanes = vec![LaneProof {
             lane: PRIMARY,
             tip: batch.tip(),
-            statement_indices: vec![0, 1, 2],
+            vote_vector_indices: vec![0, 1, 2],
             links: descendants.map(|batch| batch.link()).collect(),
         }];
-        let certificate = Arc::new(CutCertificate { statements, lanes });
+        let certificate = Arc::new(CutCertificate {
+            vote_vectors,
+            lanes,
+        });
         context.send_message(
             Recipient::Node(peer),
             PeerMessage::CutCertificate(certificate),
@@ -111,8 +114,8 @@ impl Behavior for HideTips {
             return Some(input);
         };
         match message {
-            PeerMessage::Statement(statement) => {
-                let ack = statement.acks[PRIMARY.index()];
+            PeerMessage::VoteVector(vote_vector) => {
+                let ack = vote_vector.acks[PRIMARY.index()];
                 // The certificate needs the first holder's verification, which can follow its ack.
                 let is_complete = *from != HOLDERS[0] || ack == build_ack(ack.stored);
                 if self
@@ -120,9 +123,9 @@ impl Behavior for HideTips {
                     .last()
                     .is_some_and(|batch| batch.tip() == ack.stored)
                     && is_complete
-                    && self.statements.iter().all(|it| it.signer() != *from)
+                    && self.vote_vectors.iter().all(|it| it.signer() != *from)
                 {
-                    self.statements.push(statement.clone());
+                    self.vote_vectors.push(vote_vector.clone());
                 }
             }
             PeerMessage::Progress(progress) if *from == WITNESS => {
@@ -152,7 +155,7 @@ impl Behavior for HideTips {
         context: &mut Context,
     ) -> Verdict {
         match message {
-            PeerMessage::Statement(statement) => {
+            PeerMessage::VoteVector(vote_vector) => {
                 let is_ending =
                     self.has_acks() || (peer == WITNESS && context.now.uptime > START / 2);
                 let tip = if is_ending {
@@ -160,9 +163,9 @@ impl Behavior for HideTips {
                 } else {
                     Tip::GENESIS
                 };
-                let mut content = statement.content().clone();
+                let mut content = vote_vector.content().clone();
                 content.acks[PRIMARY.index()] = build_ack(tip);
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             PeerMessage::Proposal(proposal)
                 if proposal.instance.is_master() && self.is_origin_certified =>

@@ -42,7 +42,7 @@ impl Behavior for ProposeLate {
             &input,
             Input::Message {
                 from: NodeId(12),
-                message: PeerMessage::Statement(_)
+                message: PeerMessage::VoteVector(_)
             }
         );
         (!is_ignored || context.now.uptime < STALL_END).then_some(input)
@@ -74,10 +74,10 @@ impl Behavior for ProposeLate {
             {
                 Verdict::Drop
             }
-            PeerMessage::Statement(statement) if is_stalling => {
-                let mut content = statement.content().clone();
+            PeerMessage::VoteVector(vote_vector) if is_stalling => {
+                let mut content = vote_vector.content().clone();
                 content.votes[InstanceId::MASTER.index()] = Votes::default();
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             PeerMessage::Progress(progress) => {
                 let mut progress = Progress::clone(progress);

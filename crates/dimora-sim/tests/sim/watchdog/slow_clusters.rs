@@ -496,10 +496,12 @@ struct HideVotes(InstanceId);
 impl Behavior for HideVotes {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         match message {
-            PeerMessage::Statement(statement) if statement.signer() == context.identity.node => {
-                let mut content = statement.content().clone();
+            PeerMessage::VoteVector(vote_vector)
+                if vote_vector.signer() == context.identity.node =>
+            {
+                let mut content = vote_vector.content().clone();
                 content.votes[self.0.index()] = Votes::default();
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             PeerMessage::PrepareCertificate(certificate)
             | PeerMessage::CommitCertificate(certificate)

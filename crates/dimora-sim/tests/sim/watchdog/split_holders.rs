@@ -10,7 +10,7 @@ use dimora_sim::adversary::{Behavior, BehaviorSpec, Context, Identity, Verdict};
 use dimora_sim::{Fault, Load, Simulation, SimulationConfig};
 use dimora_types::{
     Ack, Batch, CutCertificate, Digest, Fetch, Height, LaneProof, Link, NodeId, PeerMessage,
-    SignedRequest, SignedStatement, Timestamp, Tip, View,
+    SignedRequest, SignedVoteVector, Timestamp, Tip, View,
 };
 
 use crate::support::*;
@@ -36,8 +36,8 @@ struct SplitHolders {
     coalition: Vec<Identity>,
     /// One link per batch of the own lane.
     links: Vec<Link>,
-    /// Each correct node's newest statement.
-    statements: BTreeMap<NodeId, Arc<SignedStatement>>,
+    /// Each correct node's newest vote vector.
+    vote_vectors: BTreeMap<NodeId, Arc<SignedVoteVector>>,
     proven_count: usize,
     fork_tip: Tip,
     /// A valid request, which the batches repeat.
@@ -90,22 +90,22 @@ impl SplitHolders {
     /// Proves the lowest unproven batch, once f+1 correct nodes have acked it.
     fn build_certificate(&mut self, context: &Context) -> Option<Arc<CutCertificate>> {
         let (lane, committee) = (context.identity.node, &context.identity.committee);
-        let count_acked = |it: &Arc<SignedStatement>| it.acks[lane.index()].stored.height as usize;
-        let mut statements: Vec<_> = self.statements.values().cloned().collect();
-        statements.retain(|it| {
+        let count_acked = |it: &Arc<SignedVoteVector>| it.acks[lane.index()].stored.height as usize;
+        let mut vote_vectors: Vec<_> = self.vote_vectors.values().cloned().collect();
+        vote_vectors.retain(|it| {
             count_acked(it) > self.proven_count
                 && self
                     .links
                     .get(count_acked(it) - 1)
                     .is_some_and(|link| link.compute_tip() == it.acks[lane.index()].stored)
         });
-        statements.sort_by_key(|it| std::cmp::Reverse(it.acks[lane.index()].verified_height));
-        statements.truncate(committee.weak_quorum());
-        let acked_count = statements.iter().map(count_acked).max()?;
+        vote_vectors.sort_by_key(|it| std::cmp::Reverse(it.acks[lane.index()].verified_height));
+        vote_vectors.truncate(committee.weak_quorum());
+        let acked_count = vote_vectors.iter().map(count_acked).max()?;
         let mut links = self.links.get(self.proven_count..acked_count)?.to_vec();
         let tip = links[0].compute_tip();
-        if statements.len() < committee.weak_quorum()
-            || statements[0].acks[lane.index()].verified_height < tip.height
+        if vote_vectors.len() < committee.weak_quorum()
+            || vote_vectors[0].acks[lane.index()].verified_height < tip.height
         {
             return None;
         }
@@ -115,20 +115,23 @@ impl SplitHolders {
                 content: Digest([1; 32]),
             });
         }
-        let mut content = statements[0].content().clone();
+        let mut content = vote_vectors[0].content().clone();
         content.acks[lane.index()] = Ack {
             stored: links.last()?.compute_tip(),
             verified_height: tip.height,
         };
-        statements.extend(self.coalition.iter().map(|it| it.sign(content.clone())));
+        vote_vectors.extend(self.coalition.iter().map(|it| it.sign(content.clone())));
         self.proven_count += 1;
         let lanes = vec![LaneProof {
             lane,
             tip,
-            statement_indices: (0..statements.len() as u16).collect(),
+            vote_vector_indices: (0..vote_vectors.len() as u16).collect(),
             links,
         }];
-        Some(Arc::new(CutCertificate { statements, lanes }))
+        Some(Arc::new(CutCertificate {
+            vote_vectors,
+            lanes,
+        }))
     }
 }
 
@@ -154,8 +157,8 @@ impl Behavior for SplitHolders {
         }
         if let Input::Message { from, message } = &input {
             match message {
-                PeerMessage::Statement(statement) if !self.is_hostile(*from) => {
-                    self.statements.insert(*from, statement.clone());
+                PeerMessage::VoteVector(vote_vector) if !self.is_hostile(*from) => {
+                    self.vote_vectors.insert(*from, vote_vector.clone());
                 }
                 PeerMessage::Batch(batch) if self.request.is_none() => {
                     self.request = batch.requests().first().map(SignedRequest::to_shared);
@@ -179,15 +182,15 @@ impl Behavior for SplitHolders {
 
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         match message {
-            PeerMessage::Statement(statement) => {
-                let mut content = statement.content().clone();
+            PeerMessage::VoteVector(vote_vector) => {
+                let mut content = vote_vector.content().clone();
                 for member in &self.coalition {
                     content.acks[member.node.index()].stored = Tip {
                         height: self.links.len() as u64,
                         digest: Digest([1; 32]),
                     };
                 }
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             PeerMessage::Batch(_) | PeerMessage::CutCertificate(_) => Verdict::Drop,
             _ => Verdict::Pass,
@@ -213,7 +216,7 @@ fn start_attack(attack: Attack, first_view: u64) -> Simulation {
             attack,
             coalition: coalition.clone(),
             links: Vec::new(),
-            statements: BTreeMap::new(),
+            vote_vectors: BTreeMap::new(),
             proven_count: attack.skipped_count,
             fork_tip: Tip::GENESIS,
             request: None,

@@ -8,7 +8,7 @@ use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{
     Ack, Batch, CutCertificate, Height, LaneProof, NodeId, PeerMessage, Signature, Signed,
-    SignedBatch, SignedStatement, Statement, Tip, View, Votes, get_next_epoch_origin,
+    SignedBatch, SignedVoteVector, Tip, View, VoteVector, Votes, get_next_epoch_origin,
 };
 
 use crate::support::*;
@@ -25,11 +25,11 @@ const LATE_NODES: [u8; 4] = [12, 9, 6, 3];
 #[derive(Default)]
 struct Mailbox {
     outgoing: Vec<(NodeId, PeerMessage)>,
-    /// Each node's newest statement for each height that it has acked in the owner's lane.
-    statements: BTreeMap<(NodeId, Height), Arc<SignedStatement>>,
+    /// Each node's newest vote vector for each height that it has acked in the owner's lane.
+    vote_vectors: BTreeMap<(NodeId, Height), Arc<SignedVoteVector>>,
 }
 
-/// Replaces the owner's batches and statements with the messages of the test.
+/// Replaces the owner's batches and vote vectors with the messages of the test.
 struct ScriptOwner(Arc<Mutex<Mailbox>>);
 
 impl Behavior for ScriptOwner {
@@ -39,19 +39,19 @@ impl Behavior for ScriptOwner {
             context.send_message(Recipient::Node(peer), message);
         }
         if let Input::Message { from, message } = &input
-            && let PeerMessage::Statement(statement) = message
+            && let PeerMessage::VoteVector(vote_vector) = message
         {
-            let height = statement.acks[OWNER.index()].stored.height;
+            let height = vote_vector.acks[OWNER.index()].stored.height;
             mailbox
-                .statements
-                .insert((*from, height), statement.clone());
+                .vote_vectors
+                .insert((*from, height), vote_vector.clone());
         }
         Some(input)
     }
 
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
         match message {
-            PeerMessage::Batch(_) | PeerMessage::Statement(_) => Verdict::Drop,
+            PeerMessage::Batch(_) | PeerMessage::VoteVector(_) => Verdict::Drop,
             _ => Verdict::Pass,
         }
     }
@@ -99,14 +99,14 @@ impl Attack {
         Arc::new(Signed::from_parts(OWNER, batch, Signature([0; 64])))
     }
 
-    fn sign_ack(&self, node: u8, tip: Tip) -> Arc<SignedStatement> {
+    fn sign_ack(&self, node: u8, tip: Tip) -> Arc<SignedVoteVector> {
         let committee = self.simulation.committee();
         let mut acks = vec![Ack::default(); committee.node_count()];
         acks[OWNER.index()] = Ack {
             stored: tip,
             verified_height: tip.height,
         };
-        self.simulation.get_identity(NodeId(node)).sign(Statement {
+        self.simulation.get_identity(NodeId(node)).sign(VoteVector {
             sequence: tip.height,
             acks,
             votes: vec![Votes::default(); committee.instance_count()],
@@ -115,23 +115,27 @@ impl Attack {
 
     /// Waits for f+1 correct acks of `tip`, and adds the hostile ones. The result has no links.
     fn collect_certificate(&mut self, tip: Tip) -> Result<PeerMessage, Violation> {
-        let mut statements = Vec::new();
+        let mut vote_vectors = Vec::new();
         let is_complete = self.simulation.run_until(from_s(2), |simulation| {
-            let get_ack = |statement: &Arc<SignedStatement>| statement.acks[OWNER.index()];
-            statements = Vec::from_iter(self.mailbox.lock().unwrap().statements.values().cloned());
-            statements.retain(|statement| get_ack(statement).stored == tip);
-            statements.len() >= simulation.committee().weak_quorum()
-                && (statements.iter()).any(|it| get_ack(it).verified_height == tip.height)
+            let get_ack = |vote_vector: &Arc<SignedVoteVector>| vote_vector.acks[OWNER.index()];
+            vote_vectors =
+                Vec::from_iter(self.mailbox.lock().unwrap().vote_vectors.values().cloned());
+            vote_vectors.retain(|vote_vector| get_ack(vote_vector).stored == tip);
+            vote_vectors.len() >= simulation.committee().weak_quorum()
+                && (vote_vectors.iter()).any(|it| get_ack(it).verified_height == tip.height)
         })?;
         assert!(is_complete, "too few correct nodes have acked {tip:?}");
-        statements.extend(HOSTILE_NODES.map(|node| self.sign_ack(node, tip)));
+        vote_vectors.extend(HOSTILE_NODES.map(|node| self.sign_ack(node, tip)));
         let lanes = vec![LaneProof {
             lane: OWNER,
             tip,
-            statement_indices: (0..statements.len() as u16).collect(),
+            vote_vector_indices: (0..vote_vectors.len() as u16).collect(),
             links: Vec::new(),
         }];
-        let certificate = CutCertificate { statements, lanes };
+        let certificate = CutCertificate {
+            vote_vectors,
+            lanes,
+        };
         Ok(PeerMessage::CutCertificate(Arc::new(certificate)))
     }
 
@@ -150,7 +154,7 @@ impl Attack {
         self.send_message(&LATE_NODES, PeerMessage::Batch(third.clone()))?;
         self.simulation.run_for(from_ms(100))?;
         let request = self.sign_ack(OWNER.0, next_origin);
-        self.send_message(&EARLY_NODES, PeerMessage::Statement(request))?;
+        self.send_message(&EARLY_NODES, PeerMessage::VoteVector(request))?;
         let origin_certificate = self.collect_certificate(next_origin)?;
 
         // The acks arrive together, before any late node forwards a certificate to the primary.

@@ -138,10 +138,10 @@ struct LoseCommitVotes;
 impl Behavior for LoseCommitVotes {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
         match message {
-            PeerMessage::Statement(statement) if context.view == View(0) => {
-                let mut content = statement.content().clone();
+            PeerMessage::VoteVector(vote_vector) if context.view == View(0) => {
+                let mut content = vote_vector.content().clone();
                 content.votes[InstanceId::MASTER.index()].commit = Tip::GENESIS;
-                Verdict::Replace(PeerMessage::Statement(context.identity.sign(content)))
+                Verdict::Replace(PeerMessage::VoteVector(context.identity.sign(content)))
             }
             _ => Verdict::Pass,
         }

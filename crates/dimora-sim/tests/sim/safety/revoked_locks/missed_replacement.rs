@@ -135,9 +135,9 @@ fn node_that_is_cut_off_signs_no_abandoned_proposal_after_its_lease() -> TestRes
 /// The run without the revocation is the control. `revoked_locks` has the run without a lagging node.
 #[test]
 fn hidden_locks_do_not_stall_the_ledger_if_one_node_has_missed_the_key_replacement() -> TestResult {
-    for sends_statements in [false, true] {
-        hide_locks_in_two_views(false, sends_statements, 1)?;
-        hide_locks_in_two_views(true, sends_statements, 1)?;
+    for sends_vote_vectors in [false, true] {
+        hide_locks_in_two_views(false, sends_vote_vectors, 1)?;
+        hide_locks_in_two_views(true, sends_vote_vectors, 1)?;
     }
     Ok(())
 }
@@ -147,10 +147,10 @@ struct RecordPrepares(Arc<Mutex<Vec<Tip>>>);
 
 impl Behavior for RecordPrepares {
     fn filter_send(&mut self, _: NodeId, message: &PeerMessage, context: &mut Context) -> Verdict {
-        if let PeerMessage::Statement(statement) = message
-            && statement.signer() == context.identity.node
+        if let PeerMessage::VoteVector(vote_vector) = message
+            && vote_vector.signer() == context.identity.node
         {
-            self.0.lock().unwrap().push(statement.votes[0].prepare);
+            self.0.lock().unwrap().push(vote_vector.votes[0].prepare);
         }
         Verdict::Pass
     }
@@ -235,28 +235,28 @@ fn prepare_unchecked_batch(
         parent: parent.tip(),
         ..parent.content().clone()
     });
-    let sign_statement = |signer: &Identity| {
-        let mut statement = Statement {
+    let sign_vote_vector = |signer: &Identity| {
+        let mut vote_vector = VoteVector {
             sequence: u64::MAX / 2,
             acks: vec![Ack::default(); 7],
             votes: vec![Votes::default(); 3],
         };
-        statement.votes[0].prepare = proposal.tip();
-        statement.acks[primary.node.index()] = Ack {
+        vote_vector.votes[0].prepare = proposal.tip();
+        vote_vector.acks[primary.node.index()] = Ack {
             stored: tip,
             verified_height: if signer.node <= stolen { tip.height } else { 0 },
         };
-        signer.sign(statement)
+        signer.sign(vote_vector)
     };
     let mut inputs = build_inputs(primary.node, [PeerMessage::Proposal(proposal.clone())]);
     match forgery {
         Forgery::LaneCertificate => {
             let certificate = Arc::new(CutCertificate {
-                statements: signers.iter().map(sign_statement).collect(),
+                vote_vectors: signers.iter().map(sign_vote_vector).collect(),
                 lanes: vec![LaneProof {
                     lane: primary.node,
                     tip,
-                    statement_indices: (0..5).collect(),
+                    vote_vector_indices: (0..5).collect(),
                     links: Vec::new(),
                 }],
             });
@@ -267,7 +267,7 @@ fn prepare_unchecked_batch(
         }
         Forgery::Prepares => {
             for forger in forgers {
-                let message = PeerMessage::Statement(sign_statement(forger));
+                let message = PeerMessage::VoteVector(sign_vote_vector(forger));
                 inputs.extend(build_inputs(forger.node, [message]));
             }
         }

@@ -1,6 +1,6 @@
-//! A statement: all of a node's current acks and votes, under one signature.
+//! A vote vector: all of a node's current acks and votes, under one signature.
 //!
-//! Votes are cumulative, so the newest statement supersedes all earlier ones. Its size and the cost
+//! Votes are cumulative, so the newest vote vector supersedes all earlier ones. Its size and the cost
 //! of its signature depend on neither the load nor the number of proposals in flight.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,11 +12,11 @@ use crate::ids::{Height, InstanceView};
 use crate::limits::{MAX_INSTANCE_COUNT, MAX_NODE_COUNT};
 use crate::signed::{Signable, Signed};
 
-pub type SignedStatement = Signed<Statement>;
+pub type SignedVoteVector = Signed<VoteVector>;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Statement {
-    /// Increases with every statement that the node signs, across restarts.
+pub struct VoteVector {
+    /// Increases with every vote vector that the node signs, across restarts.
     pub sequence: u64,
     /// One ack per lane.
     #[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")]
@@ -60,11 +60,11 @@ impl Votes {
     }
 }
 
-impl Signable for Statement {
+impl Signable for VoteVector {
     const DOMAIN: &'static str = "dimora/statement/1";
 }
 
-impl SignedStatement {
+impl SignedVoteVector {
     /// Returns true if there is one ack per lane, one entry per instance and a valid signature.
     pub fn is_authentic(&self, committee: &Committee) -> bool {
         self.acks.len() == committee.node_count()

@@ -1,14 +1,14 @@
-//! Decides which peers get each statement of this node.
+//! Decides which peers get each vote vector of this node.
 //!
 //! The pacing of group commits follows the queue that f+1 links share, so it keeps the typical link just
-//! full, and the queue of the busiest one would grow without limit. A statement supersedes the earlier ones.
-//! So while the links are congested, a peer with a longer queue gets fewer statements. A peer that feigns
+//! full, and the queue of the busiest one would grow without limit. A vote vector supersedes the earlier ones.
+//! So while the links are congested, a peer with a longer queue gets fewer vote vectors. A peer that feigns
 //! a queue slows only its own votes.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::{PeerMessage, SignedStatement};
+use dimora_types::{PeerMessage, SignedVoteVector};
 
 use crate::api::Recipient;
 use crate::environment::Environment;
@@ -22,18 +22,18 @@ struct PeerState {
 }
 
 #[derive(Debug)]
-pub struct StatementRecipients(Vec<PeerState>);
+pub struct VoteVectorRecipients(Vec<PeerState>);
 
-impl StatementRecipients {
+impl VoteVectorRecipients {
     pub fn new(node_count: usize) -> Self {
         Self(vec![PeerState::default(); node_count])
     }
 
-    /// Sends `statement` after the next group commit, except to the peers whose interval has not passed.
-    pub fn send_statement(
+    /// Sends `vote_vector` after the next group commit, except to the peers whose interval has not passed.
+    pub fn send_vote_vector(
         &mut self,
         env: &Environment,
-        statement: &Arc<SignedStatement>,
+        vote_vector: &Arc<SignedVoteVector>,
         peers: &Peers,
         outbox: &mut Outbox,
     ) {
@@ -43,7 +43,7 @@ impl StatementRecipients {
                 state.sent_at = env.uptime();
             }
         }
-        let message = PeerMessage::Statement(statement.clone());
+        let message = PeerMessage::VoteVector(vote_vector.clone());
         if self.0.iter().all(|state| !state.is_behind) {
             return outbox.send_after_commit(Recipient::All, message);
         }
@@ -54,11 +54,11 @@ impl StatementRecipients {
         }
     }
 
-    /// Sends `statement`, this node's last, to the peers that have missed it and whose interval has passed.
-    pub fn send_missed_statement(
+    /// Sends `vote_vector`, this node's last, to the peers that have missed it and whose interval has passed.
+    pub fn send_missed_vote_vector(
         &mut self,
         env: &Environment,
-        statement: &Arc<SignedStatement>,
+        vote_vector: &Arc<SignedVoteVector>,
         peers: &Peers,
         outbox: &mut Outbox,
     ) {
@@ -69,7 +69,7 @@ impl StatementRecipients {
                     sent_at: env.uptime(),
                     is_behind: false,
                 };
-                let message = PeerMessage::Statement(statement.clone());
+                let message = PeerMessage::VoteVector(vote_vector.clone());
                 outbox.send_after_commit(Recipient::Node(node), message);
             }
         }
