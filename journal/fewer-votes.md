@@ -95,7 +95,7 @@ That and two further options were measured only with 7 nodes at 1,350/s on 4 sha
 | not kept: also a reply waits up to 6 ms, and an announcement 10 ms, for the next write | 14.9, 13.8, 12.7 | 204, 210, 221 |
 | not kept, instead: backups propose every 40 ms | 14.3, 13.7, 14.4 | 199, 204, 204 |
 
-The shared write gains about 6% within the noise, and delays every receipt. Slower backups gain 3%, and delay every detection by 10 ms on average.
+The shared write gains about 6% within the noise, and delays every receipt. Slower backups gain 3%, and delay every detection by 10 ms on average. Their commit was on a branch that was not kept.
 
 ### What stands in the way
 
