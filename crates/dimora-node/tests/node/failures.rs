@@ -6,10 +6,10 @@ use dimora_node::{Hooks, Node, NodeError};
 use dimora_types::Refusal;
 use tokio::time::timeout;
 
+use crate::banks::settlement::settle_transfer;
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, wait_until};
-use crate::monitoring::read_metric;
-use crate::settlement::settle_transfer;
+use crate::monitoring::endpoints::read_metric;
 
 #[tokio::test]
 async fn failed_sync_stops_the_node_and_the_others_go_on() {

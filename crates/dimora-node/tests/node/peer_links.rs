@@ -15,10 +15,10 @@ use dimora_types::{
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::banks::settlement::settle_transfer;
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key, wait_until};
-use crate::key_changes::BrokenLink;
-use crate::monitoring::read_metric;
-use crate::settlement::settle_transfer;
+use crate::membership::key_changes::BrokenLink;
+use crate::monitoring::endpoints::read_metric;
 
 #[tokio::test]
 async fn only_other_nodes_can_open_peer_channels() {

@@ -4,12 +4,12 @@ use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::NodeId;
 
-use crate::backup::copy_disk;
-use crate::damage::prune_store;
-use crate::device_errors::count_lost_entries;
-use crate::format::load_fixture;
-use crate::identity::{create_owner, open_as};
-use crate::restore::{forge_node_table, restore_disk};
+use crate::backup::creation::copy_disk;
+use crate::backup::restore::{forge_node_table, restore_disk};
+use crate::directory::format::load_fixture;
+use crate::directory::identity::{create_owner, open_as};
+use crate::faults::damage::prune_store;
+use crate::faults::device_errors::count_lost_entries;
 use crate::script::Script;
 
 /// A node's own checkpoint can be ahead of its certificates too.

@@ -9,10 +9,10 @@ use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::*;
 
-use crate::damage::prune_store;
-use crate::device_errors::count_lost_entries;
+use crate::backup::restore::restore_disk;
+use crate::faults::damage::prune_store;
+use crate::faults::device_errors::count_lost_entries;
 use crate::faulty_disk::FaultyDisk;
-use crate::restore::restore_disk;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
 
 const NODE: NodeId = NodeId(3);

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::fixture::Fixture;
-use crate::gateway_fixture::Gateway;
+use crate::gateway::fixture::Gateway;
 
 #[test]
 fn a_secret_file_in_the_wrong_option_is_not_printed() {

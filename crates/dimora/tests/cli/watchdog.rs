@@ -3,7 +3,7 @@ use dimora_watchdog::EvidenceFile;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::admin::execute_command;
+use crate::administration::commands::execute_command;
 use crate::fixture::{Fixture, wait_until};
 
 /// Returns copies of `value`, each with one number or string altered.

@@ -1,13 +1,13 @@
 //! What a restored base keeps besides the balances.
 
 use super::{DATA_DIRECTORIES, create_backup, remove_directories};
-use crate::admin::CLUSTER;
+use crate::administration::commands::CLUSTER;
 use crate::fixture::Fixture;
-use crate::format_1::{assert_statements_unchanged, copy_format};
-use crate::import_dates::{
+use crate::import::dates::{
     run_until_settled, start_cluster_with_short_id_window, wait_for_id_expiry,
 };
-use crate::pruned_statements::advance_time;
+use crate::statements::pruned_entries::advance_time;
+use crate::storage::released_formats::{assert_statements_unchanged, copy_format};
 
 fn wait_for_history(cluster: &Fixture) {
     (cluster.run(&format!("status --wait 2m --history {CLUSTER}"))).expect_code(0);

@@ -3,7 +3,7 @@
 use dimora_types::{Amount, Currency, Money, encode};
 
 use super::{DATA_DIRECTORIES, create_backup, remove_directories, send_transfer};
-use crate::admin::{CLUSTER, execute_command, run_as_operator};
+use crate::administration::commands::{CLUSTER, execute_command, run_as_operator};
 use crate::fixture::Fixture;
 
 const FUNDING: &str = "fund --bank bank-2 --amount 7654321.09+EUR --reference TARGET-4711";

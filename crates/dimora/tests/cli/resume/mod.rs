@@ -11,12 +11,12 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::admin::{CLUSTER, execute_command};
+use crate::administration::commands::{CLUSTER, execute_command};
 use crate::fixture::{Fixture, Run, allocate_ports, format_id};
-use crate::gateway_fixture::Gateway;
+use crate::gateway::fixture::Gateway;
 use crate::guide::run_page;
-use crate::ledger::{OFFLINE, ONLINE, read_ledger, select_fields, wait_for_directory};
-use crate::ledger_watch::{AUDITOR, read_lines, register_auditor};
+use crate::ledger::reports::{OFFLINE, ONLINE, read_ledger, select_fields, wait_for_directory};
+use crate::ledger::watch::{AUDITOR, read_lines, register_auditor};
 
 const DATA_DIRECTORIES: [&str; 4] = ["node-0/data", "node-1/data", "node-2/data", "node-3/data"];
 

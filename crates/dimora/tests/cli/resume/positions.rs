@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::{DATA_DIRECTORIES, create_backup, read_credit, remove_directories, send_transfer};
 use crate::fixture::{Fixture, Run};
-use crate::gateway_fixture::Gateway;
+use crate::gateway::fixture::Gateway;
 
 fn read_statement(cluster: &Fixture, selection: &str) -> Run {
     cluster.run_as_bank(2, &format!("account statement {selection}"))

@@ -6,7 +6,7 @@ use std::process::Child;
 use rustix::process::Signal;
 
 use super::{DATA_DIRECTORIES, create_backup, remove_directories, send_transfer, verify_receipt};
-use crate::admin::{CLUSTER, run_as_operator};
+use crate::administration::commands::{CLUSTER, run_as_operator};
 use crate::fixture::{Fixture, Run, wait_until};
 
 /// Dropping it kills the node.

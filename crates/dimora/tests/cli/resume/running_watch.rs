@@ -7,9 +7,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use super::{create_backup, remove_directories};
-use crate::admin::CLUSTER;
+use crate::administration::commands::CLUSTER;
 use crate::fixture::{Fixture, wait_until};
-use crate::ledger::ONLINE;
+use crate::ledger::reports::ONLINE;
 
 struct WatchProcess(Child);
 

@@ -1,0 +1,4 @@
+//! State and requests from earlier releases.
+
+mod earlier_programs;
+mod upgrade;

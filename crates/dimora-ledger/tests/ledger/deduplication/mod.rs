@@ -1,0 +1,6 @@
+//! A transfer that is sent again is paid once.
+
+mod guards;
+mod id_window;
+mod markers;
+mod records;

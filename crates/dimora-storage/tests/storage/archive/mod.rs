@@ -1,0 +1,5 @@
+//! The archive of old log segments.
+
+mod adoption;
+mod full_disk;
+mod hung_disk;

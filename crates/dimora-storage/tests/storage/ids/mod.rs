@@ -1,0 +1,8 @@
+//! The logs and indexes of transfer ids.
+
+pub mod id_window;
+mod index_model;
+mod large_window;
+mod page_repair;
+pub mod permanent_log;
+pub mod time_ordered_ids;

@@ -1,0 +1,8 @@
+//! The block log and the outcome log.
+
+mod backfill;
+mod compaction;
+mod forks;
+pub mod headers;
+mod maintenance;
+mod outcomes;

@@ -1,0 +1,6 @@
+//! A payment that is sent again is paid once, through every interface.
+
+mod earlier_rule_versions;
+pub mod repeats;
+mod reused_ids;
+pub mod similar_ids;

@@ -1,0 +1,4 @@
+//! The `dimora ledger` commands.
+
+pub mod reports;
+pub mod watch;

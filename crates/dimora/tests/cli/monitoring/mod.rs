@@ -1,0 +1,4 @@
+//! `dimora status`, the status page and the metrics.
+
+mod links;
+mod status_page;

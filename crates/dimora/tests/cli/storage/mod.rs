@@ -1,0 +1,7 @@
+//! The data directories of real nodes.
+
+mod backups;
+pub mod lost_directories;
+pub mod released_formats;
+pub mod retention;
+mod snapshot_join;
