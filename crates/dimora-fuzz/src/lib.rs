@@ -10,14 +10,9 @@ mod data_directory;
 mod execution;
 mod files;
 mod samples;
+mod target;
 
-pub struct Target {
-    pub name: &'static str,
-    /// Panics on a bug. Returns true if the input was accepted.
-    pub check_input: fn(&[u8]) -> bool,
-    /// Returns inputs that are accepted.
-    pub build_seeds: fn() -> Vec<Vec<u8>>,
-}
+pub use target::Target;
 
 pub const TARGETS: &[Target] = &[
     consensus::PEER_MESSAGE,

@@ -1,9 +1,6 @@
 //! A broken promise. The first one ends a simulation.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
-
-use crate::Simulation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
@@ -50,22 +47,6 @@ pub struct Violation {
     pub property: Property,
     pub at: Duration,
     pub detail: String,
-}
-
-/// Runs `run`, and reports a panic in it as a violation.
-pub(crate) fn catch_panic(
-    simulation: &mut Simulation,
-    run: impl FnOnce(&mut Simulation) -> Result<(), Violation>,
-) -> Result<(), Violation> {
-    catch_unwind(AssertUnwindSafe(|| run(simulation))).unwrap_or_else(|payload| {
-        let literal = payload.downcast_ref::<&str>().copied();
-        let text = literal.or(payload.downcast_ref::<String>().map(String::as_str));
-        Err(Violation {
-            property: Property::NoHalt,
-            at: simulation.now(),
-            detail: format!("panic: {}", text.unwrap_or_default()),
-        })
-    })
 }
 
 /// A violation before the simulation has added the time.

@@ -16,7 +16,6 @@ use dimora_types::Role;
 
 use self::injector::Injector;
 pub use self::procedures::{repair_nodes_in_turn, revoke_key_during_outage};
-use crate::violation::catch_panic;
 use crate::{CrashKind, DiskDamage, Load, Mix, Random, Simulation, SimulationConfig, Violation};
 
 /// The simulated time within which a healed cluster must make progress.
@@ -47,9 +46,7 @@ pub fn run_seed_with(seed: u64, customize: impl FnOnce(&mut SimulationConfig)) -
         eprintln!("{:?}\n{:?}", config.topology, config.consensus);
     }
     let mut simulation = Simulation::new(config);
-    let result = catch_panic(&mut simulation, |simulation| {
-        run_stages(simulation, &mut random)
-    });
+    let result = simulation.catch_panic(|simulation| run_stages(simulation, &mut random));
     SeedRun { simulation, result }
 }
 

@@ -6,7 +6,6 @@ use dimora_types::{NodeId, View};
 use serde::{Deserialize, Serialize};
 
 use crate::adversary::coalition::{Attack, Strategy};
-use crate::violation::catch_panic;
 use crate::{Fault, Load, Simulation, SimulationConfig, Violation};
 
 const WARM_UP: Duration = Duration::from_millis(1500);
@@ -119,7 +118,7 @@ impl Trial {
         };
         let mut simulation = Simulation::new(config);
         let mut started_at = Duration::ZERO;
-        let result = catch_panic(&mut simulation, |simulation| {
+        let result = simulation.catch_panic(|simulation| {
             self.prepare_cluster(simulation)?;
             started_at = simulation.now();
             let first_view = simulation.get_view().0;

@@ -6,19 +6,13 @@ use dimora_consensus::Input;
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{BankId, NodeId, Submitter, Timestamp};
 
-use super::Simulation;
 use super::host::{Host, HostConditions, Task};
 use super::messaging::CONNECTION_TIMEOUT;
+use super::{ActiveFault, Simulation};
 use crate::adversary::coalition::{CoalitionSpec, Strategy};
 use crate::adversary::{BehaviorId, BehaviorSpec, Collusion};
 use crate::fault::{CrashKind, Fault, FaultId};
 use crate::network::LinkConditions;
-
-pub(super) struct ActiveFault {
-    fault: Fault,
-    behaviors: Vec<(NodeId, BehaviorId)>,
-    twin_host: Option<usize>,
-}
 
 impl Simulation {
     pub fn start_fault(&mut self, fault: Fault) -> FaultId {

@@ -24,6 +24,7 @@ mod ticks;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,11 +37,11 @@ use dimora_types::{
 
 use self::host::{Host, Task, convert_to_wall_time};
 use self::real_banks::{BankState, BankStep};
-use crate::adversary::{AdversaryHandle, Identity};
+use crate::adversary::{AdversaryHandle, BehaviorId, Identity};
 use crate::banks::{Load, LoadId, PendingRequest, Workload};
-use crate::checker::{History, ViewEndings};
+use crate::checker::{AttackMonitor, History, ViewEndings};
 use crate::config::{RealBanks, SimulationConfig};
-use crate::fault::FaultId;
+use crate::fault::{Fault, FaultId};
 use crate::network::Network;
 use crate::queue::EventQueue;
 use crate::random::Random;
@@ -75,6 +76,19 @@ enum Step {
     Fail(Property, String),
 }
 
+struct ActiveFault {
+    fault: Fault,
+    behaviors: Vec<(NodeId, BehaviorId)>,
+    twin_host: Option<usize>,
+}
+
+struct AttackChecks {
+    monitor: AttackMonitor,
+    max_wait: Duration,
+    started_at: Duration,
+    checked_completion_count: usize,
+}
+
 pub struct Simulation {
     config: SimulationConfig,
     has_submitted_bar: bool,
@@ -86,7 +100,7 @@ pub struct Simulation {
     network: Network,
     /// One per node, in index order, followed by the twins.
     hosts: Vec<Host>,
-    faults: BTreeMap<FaultId, faults::ActiveFault>,
+    faults: BTreeMap<FaultId, ActiveFault>,
     loads: BTreeMap<LoadId, Load>,
     last_id: u64,
     workload: Workload,
@@ -100,7 +114,7 @@ pub struct Simulation {
     latest_clock: Timestamp,
     /// The highest master commit that any process has known of.
     committed_height: u64,
-    attack_checks: Option<ticks::AttackChecks>,
+    attack_checks: Option<AttackChecks>,
     replacement_rules: BTreeMap<View, Rule>,
     view_endings: ViewEndings,
     /// The node keys that owners have generated since genesis.
@@ -190,6 +204,22 @@ impl Simulation {
             self.run_for(CONDITION_INTERVAL.min(end - self.now))?;
         }
         Ok(true)
+    }
+
+    /// Runs `run`, and reports a panic in it as a violation.
+    pub(crate) fn catch_panic(
+        &mut self,
+        run: impl FnOnce(&mut Self) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        catch_unwind(AssertUnwindSafe(|| run(self))).unwrap_or_else(|payload| {
+            let literal = payload.downcast_ref::<&str>().copied();
+            let text = literal.or(payload.downcast_ref::<String>().map(String::as_str));
+            Err(Violation {
+                property: Property::NoHalt,
+                at: self.now,
+                detail: format!("panic: {}", text.unwrap_or_default()),
+            })
+        })
     }
 
     fn run_step(&mut self, step: Step) -> CheckResult {

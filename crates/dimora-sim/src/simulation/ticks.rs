@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_types::{Height, NodeId};
 
 use super::host::Host;
-use super::{Simulation, Step};
+use super::{AttackChecks, Simulation, Step};
 use crate::checker::{
     AttackMonitor, NodeSample, check_depth, check_memory, check_retention, check_table_sizes,
 };
@@ -14,13 +14,6 @@ use crate::violation::{CheckResult, require};
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A node repeats a live complaint more often than this.
 const COMPLAINT_GAP: Duration = Duration::from_millis(300);
-
-pub(super) struct AttackChecks {
-    monitor: AttackMonitor,
-    max_wait: Duration,
-    started_at: Duration,
-    checked_completion_count: usize,
-}
 
 impl Host {
     /// Returns the greatest master height that the running process knows to be committed.

@@ -10,23 +10,11 @@ use dimora_types::{
     Query, Receipt, Refusal, Submitter,
 };
 
-use super::BankStep;
-use super::connection::{ClientFrame, HandshakeRound, NodeFrame};
+use super::bank_state::{BankClient, BankStep};
+use super::frames::{ClientFrame, HandshakeRound, NodeFrame};
 use crate::record::FailedAttempt;
 use crate::simulation::{Simulation, Step};
 use crate::violation::{CheckResult, require};
-
-pub struct BankClient {
-    pub bank: BankId,
-    pub key: PublicKey,
-    dispatcher: Dispatcher,
-    /// By node.
-    connections: Vec<Option<ConnectionId>>,
-    /// The request and the start of each call, by its id.
-    calls: Vec<(Digest, Duration)>,
-    /// The time of the earliest scheduled [`BankStep::Tick`].
-    next_tick: Duration,
-}
 
 impl Simulation {
     /// Returns those of the bank's newest client, or `None` unless it has used the real client.

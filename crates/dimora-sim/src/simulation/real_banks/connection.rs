@@ -6,51 +6,15 @@
 use std::time::Duration;
 
 use dimora_service::ConnectionId;
-use dimora_types::{BankId, ClientMessage, NodeId, NodeMessage, PublicKey};
+use dimora_types::NodeId;
 
-use super::{BankStep, ServiceTask};
+use super::bank_state::{BankStep, Connection};
+use super::frames::{ClientFrame, Direction, HandshakeRound, NodeFrame};
+use super::service_state::ServiceTask;
 use crate::simulation::host::Task;
 use crate::simulation::{Simulation, Step};
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
-
-/// The round trips of a handshake, in order.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum HandshakeRound {
-    Tcp,
-    Tls,
-    Authentication,
-}
-
-pub enum ClientFrame {
-    Handshake(HandshakeRound),
-    Message(ClientMessage),
-}
-
-pub enum NodeFrame {
-    Handshake(HandshakeRound),
-    Message(NodeMessage),
-    Reset,
-}
-
-#[derive(Clone, Copy)]
-pub enum Direction {
-    ToNode,
-    ToClient,
-}
-
-pub struct Connection {
-    pub client_index: usize,
-    pub bank: BankId,
-    pub key: PublicKey,
-    pub node: NodeId,
-    host: usize,
-    incarnation: u64,
-    /// The messages that wait for the end of the handshake, or `None` after it.
-    pub unsent_messages: Option<Vec<ClientMessage>>,
-    frames_to_node: Vec<ClientFrame>,
-    frames_to_client: Vec<NodeFrame>,
-}
 
 impl Simulation {
     pub(super) fn open_connection(&mut self, client_index: usize, node: NodeId) -> ConnectionId {

@@ -3,43 +3,19 @@
 //! It replaces the banks of `clients.rs` if `SimulationConfig::real_banks` is set. Operators' commands
 //! and the probes of the progress check still go straight to the core.
 
+mod bank_state;
 mod client;
 mod connection;
+mod frames;
 mod service;
+mod service_state;
+mod verification_rounds;
 mod verifier;
 
-use std::collections::BTreeMap;
-
-use dimora_service::ConnectionId;
-use dimora_types::{Digest, PublicKey};
-
-use self::client::BankClient;
-use self::connection::{Connection, Direction, NodeFrame};
-pub(super) use self::service::{NodeService, ServiceTask};
+pub(super) use self::bank_state::{BankState, BankStep};
+pub(super) use self::service_state::{NodeService, ServiceTask};
 use super::Simulation;
 use crate::violation::CheckResult;
-
-/// The banks' side. Each process has the nodes' side in its [`NodeService`].
-#[derive(Default)]
-pub(super) struct BankState {
-    clients: Vec<BankClient>,
-    /// A bank starts a new client when its key is replaced.
-    client_indexes: BTreeMap<PublicKey, usize>,
-    /// The connections that their clients have not closed.
-    connections: BTreeMap<ConnectionId, Connection>,
-    connection_count: u64,
-    pub are_offline: bool,
-}
-
-pub(super) enum BankStep {
-    Tick {
-        client_index: usize,
-    },
-    /// The bank's program submits a request again after a retryable error.
-    Retry(Digest),
-    Receive(ConnectionId, NodeFrame),
-    Retransmit(ConnectionId, Direction),
-}
 
 impl Simulation {
     pub(super) fn run_bank_step(&mut self, step: BankStep) -> CheckResult {

@@ -17,37 +17,13 @@ use dimora_types::{
     SignedRequest,
 };
 
-use super::connection::{ClientFrame, HandshakeRound, NodeFrame};
+use super::frames::{ClientFrame, HandshakeRound, NodeFrame};
+use super::service_state::{NodeService, ServiceTask};
 use super::verifier::{VerificationJob, Verifier};
 use crate::simulation::Simulation;
 use crate::simulation::host::Task;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-
-pub struct NodeService {
-    shard: ServiceShard,
-    matcher: BlockMatcher,
-    queue: AdmissionQueue,
-    limits: ServiceLimits,
-    status: ReplicaStatus,
-    pub(super) queue_delays: QueueDelays,
-    pub(super) verifier: Verifier,
-    /// The time at which the thread that serves the banks has read every frame that has arrived.
-    reader_busy_until: Duration,
-    /// Stands for the start of the simulation. The service uses only differences from it.
-    epoch: Instant,
-}
-
-pub enum ServiceTask {
-    /// The frame has arrived, and waits for the thread.
-    Receive(ConnectionId, ClientFrame),
-    Read(ConnectionId, ClientFrame),
-    Close(ConnectionId),
-    Tick,
-    FinishRound(Vec<VerificationJob>),
-    /// The execution of a block starts, after this long in the queue.
-    StartExecution(Duration),
-}
 
 /// The simulated client has no updates of the cluster file. Its update sequence is the height that
 /// was saved when it first submitted the request, which covers the change that introduced its key.
