@@ -12,9 +12,8 @@ mod procedures;
 
 use std::time::Duration;
 
-use dimora_types::Role;
-
 use self::injector::Injector;
+use self::procedures::wait_until_correct_nodes_vote;
 pub use self::procedures::{repair_nodes_in_turn, revoke_key_during_outage};
 use crate::{CrashKind, DiskDamage, Load, Mix, Random, Simulation, SimulationConfig, Violation};
 
@@ -102,14 +101,9 @@ fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Vi
         reinstall_faulty_nodes(simulation);
         simulation.check_all_lanes(PROGRESS_TIMEOUT)?;
     }
-    let (committee, correct_nodes) = (
-        simulation.committee().clone(),
-        simulation.get_correct_nodes(),
-    );
-    // The check of progress skips a node that is down, such as one whose copy was just refused.
-    for &node in &correct_nodes {
-        simulation.await_role(node, Role::Voting, PROGRESS_TIMEOUT)?;
-    }
+    let committee = simulation.committee().clone();
+    let correct_nodes = simulation.get_correct_nodes();
+    wait_until_correct_nodes_vote(simulation)?;
     let survivors = random.choose_subset(correct_nodes, committee.quorum());
     for node in committee.nodes().filter(|node| !survivors.contains(node)) {
         simulation.crash_node(

@@ -13,12 +13,22 @@ use crate::{CrashKind, DiskDamage, Fault, Random, Restore, Simulation, Violation
 /// Long enough for a node to start, and to fetch its next block.
 const CATCH_UP_DURATION: Duration = Duration::from_secs(2);
 
+/// Operators stop a node only while all others vote. `check_progress` does not ensure that: it skips
+/// a node that is down, such as one whose restored copy was just refused.
+pub(super) fn wait_until_correct_nodes_vote(simulation: &mut Simulation) -> Result<(), Violation> {
+    for node in simulation.get_correct_nodes() {
+        simulation.await_role(node, Role::Voting, PROGRESS_TIMEOUT)?;
+    }
+    Ok(())
+}
+
 /// Replaces the disks of f+1 nodes in turn, each as soon as the previous one votes. Handovers come in
 /// between, and one node may be absent throughout.
 pub fn repair_nodes_in_turn(
     simulation: &mut Simulation,
     random: &mut Random,
 ) -> Result<(), Violation> {
+    wait_until_correct_nodes_vote(simulation)?;
     let committee = simulation.committee().clone();
     let mut nodes = random.choose_subset(committee.nodes(), committee.weak_quorum() + 1);
     let spare_node = nodes.remove(0);
@@ -53,6 +63,7 @@ pub fn revoke_key_during_outage(
     has_old_cluster_file: bool,
     random: &mut Random,
 ) -> Result<(), Violation> {
+    wait_until_correct_nodes_vote(simulation)?;
     let committee = simulation.committee().clone();
     let mut members = random.choose_subset(committee.nodes(), committee.max_faulty() + 2);
     let (absent_node, owner) = (members.remove(0), members.remove(0));

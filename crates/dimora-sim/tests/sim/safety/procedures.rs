@@ -1,7 +1,8 @@
 //! Key changes, repairs in turn and errors of all clocks, on a cluster under load.
 
 use dimora_sim::{
-    CrashKind, Fault, Random, Simulation, repair_nodes_in_turn, revoke_key_during_outage,
+    CrashKind, DiskDamage, Fault, Random, Simulation, repair_nodes_in_turn,
+    revoke_key_during_outage,
 };
 use dimora_types::{
     Amount, BankId, Currency, DEFAULT_ID_WINDOW, NodeId, Operation, Outcome, Transfer, TransferId,
@@ -51,6 +52,25 @@ fn node_whose_key_was_revoked_while_it_was_down_repeats_no_old_vote_vector() -> 
     simulation.replace_node_key(node, from_s(20))?;
     simulation.start_node(node);
     check_bare_quorum(&mut simulation, node, from_s(10))
+}
+
+#[test]
+fn procedures_wait_for_a_node_that_recovers_from_an_empty_disk() -> TestResult {
+    for seed in 0..2 {
+        let start_with_recovering_node = || {
+            let (mut simulation, _) = start_cluster(build_small_config(seed, 4))?;
+            simulation.damage_disk(NodeId(2), DiskDamage::Wipe);
+            simulation.start_node(NodeId(2));
+            Ok(simulation)
+        };
+        repair_nodes_in_turn(&mut start_with_recovering_node()?, &mut Random::new(seed))?;
+        revoke_key_during_outage(
+            &mut start_with_recovering_node()?,
+            false,
+            &mut Random::new(seed),
+        )?;
+    }
+    Ok(())
 }
 
 #[test]
