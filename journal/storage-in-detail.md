@@ -101,7 +101,7 @@ the node stops and changes nothing. A read error in a backup fails `backup resto
 | a file is deleted or replaced under a running node | the node checks its files every second, at each checkpoint and at a clean stop. It writes an open file again from its handle, and gives a file that has taken the name the suffix `.damaged`. Writes to that file wait meanwhile. A closed segment or evidence file is repaired like a damaged one. After a crash within that second the file counts as damaged | none. Without space `status` reports `missing_file`: free some before you stop the node. Stop a node before you put a file into its directory |
 | a node without block 1 cannot read `history`, and `history.copy` is unusable too | the start is refused, for the same reason | if it lasts, rename both with the suffix `.damaged` |
 | a damaged id run | the node builds that index again from its log, and signs no reply meanwhile | none |
-| a damaged page or header of the id log, found by the scrub | `status` reports `damaged_id_log` until a peer has [supplied the pages](../docs/storage.md#repair-of-pages). If none has them, the rebuild below replaces them | none |
+| a damaged page or header of the id log, found by the scrub | `status` reports `damaged_id_log` until a peer has [supplied the pages](../docs/storage.md#crashes-and-damage). If none has them, the rebuild below replaces them | none |
 | the same, found by a start or a lookup, or both copies of the checkpoint | the node signs no reply meanwhile. With block 1 it executes its log again from there. Without it, it keeps the damaged files, reports `damaged_id_log`, takes the pages from its peers, and builds the index again. It also resumes if the files become readable, or once it has fetched every older block, as far as it has space | none, but a restore is faster than executing a large ledger. If all nodes prune, a lost checkpoint or pages that have expired on the peers cause a [snapshot](../docs/storage.md#joining-by-a-snapshot) |
 | damaged history or evidence | the node refuses those pages as not ready, and banks read them from other nodes. It rebuilds both in the background by executing the log from block 1 a second time, which needs space for another id log and index and pauses without it. A node that prunes reads the older blocks from a peer for that, and stores none | none |
 | a block that the node has not executed, or a damaged file of headers | the node renews no receipt of those blocks until the same rebuild has run, which the first such request starts | the same |

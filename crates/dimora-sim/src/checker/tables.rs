@@ -1,4 +1,4 @@
-//! The bounds of `docs/threat-model.md` on the tables that a peer can grow. None needs a commit (T4).
+//! The bounds in the README of `dimora-consensus` on the tables that a peer can grow (T4).
 
 use dimora_consensus::{Config, TableSizes};
 use dimora_types::Committee;
