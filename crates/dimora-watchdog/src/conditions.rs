@@ -11,9 +11,13 @@ pub struct Conditions {
     pub is_primary_responsive: bool,
     /// It has done so at some time since a quorum was last unresponsive.
     pub has_primary_joined: bool,
+    /// It announces that it has lost data. It can vote again only after another primary's commits.
+    pub is_primary_recovering: bool,
     pub is_quorum_responsive: bool,
     /// This node has neither the new-view message nor 2f+1 proven view changes for its view.
     pub is_awaiting_view_changes: bool,
+    /// A responsive node is so slow that the nodes in the cooldown suspend the backups during a takeover (W3).
+    pub has_slow_voter: bool,
     pub latencies: Latencies,
     /// The round of a slow node whose vote or view change is awaited, whoever the primary is.
     pub awaited_round: Duration,
@@ -39,8 +43,10 @@ impl Conditions {
         is_primary_connected: true,
         is_primary_responsive: true,
         has_primary_joined: true,
+        is_primary_recovering: false,
         is_quorum_responsive: true,
         is_awaiting_view_changes: false,
+        has_slow_voter: false,
         latencies: Latencies::ZERO,
         awaited_round: Duration::ZERO,
     };

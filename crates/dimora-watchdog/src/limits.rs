@@ -100,12 +100,18 @@ pub const RECONNECTION_GRACE: Duration = Duration::from_secs(2);
 /// In the cooldown, a primary gets this long after a quorum returns to start voting. Only the time in
 /// which it votes renews that.
 pub const RESTART_GRACE: Duration = Duration::from_secs(5);
+/// The part of `RESTART_GRACE` that a disconnected primary gets. It may be dead, and with the start-up probe
+/// and the view change a bank then waits just under 5 s.
+pub const DISCONNECTED_RESTART_GRACE: Duration = Duration::from_millis(3750);
 
 /// `no_progress`: a new primary has not proposed the backlog after this long (R3).
 pub const NEW_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 /// No rule of P3 runs before a takeover, so the timeout ends this long after a backup's first commit in
 /// the view. With the wait for view changes that is the 20 s of P3.
 pub const MAX_NEW_VIEW_TIMEOUT: Duration = Duration::from_secs(15);
+/// Backups that await the takeover (W3) do not start `MAX_NEW_VIEW_TIMEOUT`, so this bounds the timeout then.
+/// Once a node holds 2f+1 view changes, a successor needs one round trip and its syncs.
+pub const SUSPENDED_NEW_VIEW_TIMEOUT: Duration = MAX_LATENCY.saturating_add(Duration::from_secs(2));
 /// The part of `NEW_VIEW_TIMEOUT` that may pass before 2f+1 view changes have arrived.
 pub const VIEW_CHANGE_EXCHANGE: Duration = Duration::from_millis(100);
 

@@ -12,8 +12,12 @@ pub struct Observation {
     pub awaited_round: Duration,
     /// For how long the connection to the primary has been closed.
     pub disconnected_time: Duration,
+    /// See [`crate::Conditions::is_primary_recovering`].
+    pub is_primary_recovering: bool,
     /// Set while a new primary has yet to propose the backlog.
     pub takeover: Option<TakeoverProgress>,
+    /// See [`crate::Conditions::has_slow_voter`].
+    pub has_slow_voter: bool,
     /// They are measured once the primary has taken over.
     pub delays: Delays,
 }

@@ -11,6 +11,7 @@ use crate::limits::{
     BANK_OVERTAKE, CATCH_UP_LAG, COMMIT_ROUND_COUNT, COMMIT_SYNC_COUNT, DEADLINE,
     DEADLINE_IN_COOLDOWN, DISCONNECTION, DISCONNECTION_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN,
     MAX_NEW_VIEW_TIMEOUT, ONSET_ALLOWANCE, OVERTAKE, PROPOSAL_ROUND_COUNT, REQUEST_AGE, SLOW_SYNC,
+    SUSPENDED_NEW_VIEW_TIMEOUT,
 };
 use crate::observation::Observation;
 
@@ -25,14 +26,14 @@ const BUDGETED_RULES: [(Rule, Judge); 4] = [
 ];
 
 #[rustfmt::skip]
-const PERMANENT_RULES: [(Rule, Judge); 8] = [
+const PERMANENT_RULES: [(Rule, Judge); 9] = [
     (Rule::Lag, judge_long_lag),
-    
     (Rule::Overtake, |it| check_limit(it.delays.overtake, OVERTAKE)),
     (Rule::RequestAge, judge_request_age),
     (Rule::Throughput, |it| it.delays.is_throughput_low.then_some(it.delays.commit_lag)),
     (Rule::Deadline, |it| judge_deadline(it, DEADLINE_IN_COOLDOWN)),
     (Rule::Unreachable, |it| judge_disconnection(it, DISCONNECTION_IN_COOLDOWN)),
+    (Rule::Unreachable, |it| it.is_primary_recovering.then_some(Duration::ZERO)),
     (Rule::Unreachable, judge_absence),
     (Rule::NoProgress, judge_takeover),
 ];
@@ -98,10 +99,14 @@ fn judge_absence(observation: &Observation) -> Option<Duration> {
 
 fn judge_takeover(observation: &Observation) -> Option<Duration> {
     let takeover = observation.takeover?;
-    let allowance = observation
-        .latencies
-        .get_round_allowance(COMMIT_ROUND_COUNT);
-    check_limit(takeover.elapsed, takeover.timeout + allowance).or(check_limit(
+    let latencies = observation.latencies;
+    let mut timeout = takeover.timeout + latencies.get_round_allowance(COMMIT_ROUND_COUNT);
+    if observation.has_slow_voter {
+        let max_timeout = SUSPENDED_NEW_VIEW_TIMEOUT + latencies.own_sync * COMMIT_SYNC_COUNT;
+        // The doubling goes on, so that some successor gets enough time.
+        timeout = timeout.min(max_timeout.max(takeover.timeout));
+    }
+    check_limit(takeover.elapsed, timeout).or(check_limit(
         takeover.time_since_backup_commit,
         MAX_NEW_VIEW_TIMEOUT,
     ))

@@ -61,6 +61,10 @@ impl MasterStall {
         self.is_stalled
     }
 
+    pub fn has_slow_voter(&self) -> bool {
+        self.has_slow_voter
+    }
+
     pub fn proposal_interval(&self) -> Duration {
         self.proposal_interval
     }
@@ -95,10 +99,11 @@ impl MasterStall {
             (env.config.proposal_interval.mul_f64(pacing_factor)).min(STALL_TIMEOUT);
     }
 
-    /// Returns true if this node must not vote in `backup`. Beside a slow voter, a batch that a backup commits
-    /// could wait for the master beyond the limit of P3. So the backup then commits nothing that the master
-    /// has proposed and not committed, and nothing before a successor has proposed the backlog. It also waits
-    /// while this node's vote is uncommitted, since a pause of the primary would add to the slow voter's delay.
+    /// Returns true if this node must not vote in `backup`. A batch that a backup commits could wait for the
+    /// master beyond the limit of P3, and a voter can turn slow before any announcement shows it. So the backup
+    /// commits nothing that the master has proposed and not committed. Beside a slow voter it also waits until
+    /// a successor has proposed the backlog, and while this node's vote is uncommitted, since a pause of the
+    /// primary would add to the slow voter's delay.
     pub fn holds_back(
         &self,
         backup: &Instance,
@@ -113,10 +118,8 @@ impl MasterStall {
                 locked.0[index].height.min(proposed.0[index].height) > lane.committed_height()
             }))
         };
-        self.has_slow_voter
-            && (is_takeover_pending
-                || self.is_stalled
-                || (!self.is_primary_late && is_ahead_of_master() == Some(true)))
+        (self.has_slow_voter && (is_takeover_pending || self.is_stalled))
+            || (!self.is_primary_late && is_ahead_of_master() == Some(true))
     }
 
     /// W7: a node that counts a proposal vetoes the complaint of one that lacks it, and f false sources

@@ -105,7 +105,7 @@ impl Replacement {
         let instance = &agreement.instances()[id.index()];
         let is_takeover_pending = self.watchdog.is_takeover_pending();
         !id.is_master()
-            && !self.watchdog.get_cooldown_remaining(env.uptime()).is_zero()
+            && self.watchdog.is_in_cooldown(env.uptime())
             && (self.master_stall).holds_back(
                 instance,
                 agreement.master(),

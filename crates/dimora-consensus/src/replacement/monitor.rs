@@ -81,14 +81,17 @@ impl Replacement {
     ) -> Conditions {
         let primary = agreement.master().primary();
         let is_primary = primary == env.node;
+        let primary_role = (peers[primary].get_progress(env.uptime())).map(|it| it.role);
         let sync_duration = committer.get_sync_duration(env.uptime());
         let awaited_latency = self.measure_awaited_latency(env, sync_duration, agreement, peers);
         Conditions {
             is_primary_connected: is_primary || peers[primary].is_connected(),
             is_primary_responsive: is_primary || peers[primary].is_voting(env.uptime()),
             has_primary_joined: is_primary || self.joined_nodes[primary.index()],
+            is_primary_recovering: primary_role == Some(Role::Recovering),
             is_quorum_responsive: env.has_quorum,
             is_awaiting_view_changes: agreement.is_awaiting_view_changes(),
+            has_slow_voter: self.master_stall.has_slow_voter(),
             latencies: measure_latencies(env, sync_duration, peers),
             awaited_round: awaited_latency.unwrap_or_default(),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::clock::ObservationClock;
 use crate::conditions::Conditions;
-use crate::limits::{RECONNECTION_GRACE, RESTART_GRACE};
+use crate::limits::{DISCONNECTED_RESTART_GRACE, RECONNECTION_GRACE, RESTART_GRACE};
 
 pub struct Reachability {
     clock: ObservationClock,
@@ -49,8 +49,15 @@ impl Reachability {
     }
 
     /// After a restart of all nodes, the first 2f+1 can be voting seconds before a correct primary is.
-    pub fn are_nodes_starting(&self) -> bool {
-        self.sampled_at < self.quorum_lost_at + RESTART_GRACE && self.used_grace < RESTART_GRACE
+    pub fn is_primary_starting(&self, conditions: &Conditions) -> bool {
+        let grace = match conditions.is_primary_connected {
+            true => RESTART_GRACE,
+            false => DISCONNECTED_RESTART_GRACE,
+        };
+        !conditions.has_primary_joined
+            && !conditions.is_primary_recovering
+            && self.sampled_at < self.quorum_lost_at + grace
+            && self.used_grace < grace
     }
 
     /// Returns true while the nodes may still be redialling each other.

@@ -285,7 +285,7 @@ impl Watchdog {
         self.findings.restore_cooldown(remaining, is_pending, now);
     }
 
-    fn is_in_cooldown(&self, now: Duration) -> bool {
+    pub fn is_in_cooldown(&self, now: Duration) -> bool {
         !self.get_cooldown_remaining(now).is_zero()
     }
 

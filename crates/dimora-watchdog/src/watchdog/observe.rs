@@ -28,9 +28,8 @@ impl Watchdog {
         // Outside the cooldown P4 allows a replacement, so nobody waits for a late primary or a slow voter.
         let is_in_cooldown = self.is_in_cooldown(now);
         self.reachability.record_sample(&conditions, now);
-        let is_primary_starting = is_in_cooldown
-            && !conditions.has_primary_joined
-            && self.reachability.are_nodes_starting();
+        let is_primary_starting =
+            is_in_cooldown && self.reachability.is_primary_starting(&conditions);
         if !is_in_cooldown {
             conditions.awaited_round = Duration::ZERO;
         }
@@ -73,7 +72,9 @@ impl Watchdog {
             latencies,
             awaited_round: conditions.awaited_round,
             disconnected_time,
+            is_primary_recovering: conditions.is_primary_recovering,
             takeover,
+            has_slow_voter: conditions.has_slow_voter,
             delays,
         })
     }

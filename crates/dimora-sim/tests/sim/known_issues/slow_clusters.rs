@@ -1,15 +1,14 @@
 //! The open cases of `watchdog/slow_clusters.rs`.
 
+use dimora_sim::adversary::BehaviorSpec;
 use dimora_sim::adversary::coalition::Tactic;
-use dimora_sim::adversary::{Behavior, BehaviorSpec, Context, Verdict};
 use dimora_sim::{CrashKind, Fault};
-use dimora_types::{InstanceId, NodeId, PeerMessage, Rule, View};
+use dimora_types::{InstanceId, NodeId, Rule, View};
 
 use crate::support::*;
 use crate::watchdog::slow_clusters::{
-    P3_TIMEOUT, check_late_voter, check_throttling_beside_distant_follower, hide_master_votes,
-    kill_master_primary, list_nodes, start_cluster_in_cooldown, start_coarse_cluster,
-    start_steady_load,
+    P3_TIMEOUT, check_late_voter, check_throttling_beside_distant_follower, kill_master_primary,
+    list_nodes, start_coarse_cluster, start_steady_load,
 };
 
 /// The late node loses its lease on the keys, so the master has no quorum without the hostile node.
@@ -92,67 +91,5 @@ fn check_restarts_beside_a_hostile_node(slow_duration: std::time::Duration) {
     assert!(
         replacements.len() <= 1,
         "correct primaries are replaced beside a hostile node: {replacements:?}"
-    );
-}
-
-/// The backups commit until the slow sync is announced, and the master then needs three such syncs.
-#[test]
-#[should_panic(expected = "a voter whose disk turns slow ends views")]
-fn hidden_votes_and_a_voter_whose_disk_turns_slow_replace_no_primary_in_the_cooldown() {
-    for delay in [from_ms(1750), from_ms(1950)] {
-        let mut simulation = start_cluster_in_cooldown(4).unwrap();
-        hide_master_votes(&mut simulation, vec![NodeId(0)]);
-        for _ in 0..4 {
-            let node = NodeId(3);
-            let fault = simulation.start_fault(Fault::SlowDisk { node, delay });
-            simulation.run_for(from_s(12)).unwrap();
-            simulation.stop_fault(fault);
-            simulation.run_for(from_ms(5130)).unwrap();
-        }
-        let rules = &list_rules(&simulation)[1..];
-        assert!(
-            rules.is_empty(),
-            "a voter whose disk turns slow ends views: {rules:?}"
-        );
-    }
-}
-
-/// Neither proposes in the master, nor complains, nor resigns.
-struct StaySilent;
-
-impl Behavior for StaySilent {
-    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
-        match message {
-            PeerMessage::Proposal(proposal) if proposal.instance.is_master() => Verdict::Drop,
-            PeerMessage::Complaint { .. } | PeerMessage::Evidence(_) => Verdict::Drop,
-            _ => Verdict::Pass,
-        }
-    }
-}
-
-/// Its false sync time makes the distant node's round the quorum's, and the timeout grows by four of them.
-#[test]
-#[should_panic(expected = "a silent successor stays")]
-fn silent_successor_beside_a_round_trip_of_six_seconds_is_replaced_within_25_s() {
-    let mut simulation = start_cluster_in_cooldown(4).unwrap();
-    let (successor, distant, nodes) = (NodeId(2), [NodeId(3)], list_nodes(&simulation));
-    for _ in 0..12 {
-        simulation.start_fault(build_link_delay(&distant, &nodes, 250));
-        simulation.start_fault(build_link_delay(&nodes, &distant, 250));
-        simulation.run_for(from_s(1)).unwrap();
-    }
-    simulation.mark_faulty(successor);
-    let false_sync_time = AlterProgress(|progress| progress.sync_ms = 100_000);
-    add_behavior(&simulation, successor, false_sync_time);
-    add_behavior(&simulation, successor, StaySilent);
-    simulation.run_for(from_s(20)).unwrap();
-    simulation.resign_primary(simulation.get_master_primary());
-    simulation.run_for(from_s(60)).unwrap();
-    let replacements = &simulation.record().replacements;
-    assert_eq!(replacements[2].old_primary, successor);
-    let duration = replacements[2].at - replacements[1].at;
-    assert!(
-        duration <= from_s(5) + P3_TIMEOUT,
-        "a silent successor stays for {duration:?}"
     );
 }

@@ -1,0 +1,119 @@
+//! All nodes restart in the cooldown. A late primary must stay (P4), and an absent one must not stall the banks.
+
+use std::time::Duration;
+
+use dimora_sim::{CrashKind, DiskDamage, Load, Simulation, Violation};
+use dimora_types::{Rule, View};
+
+use super::slow_clusters::{list_nodes, start_cluster_in_cooldown, start_steady_load};
+use crate::support::*;
+
+const MAX_WAIT: Duration = from_s(5);
+
+/// All 7 nodes lose power in the cooldown, and the next primary returns `start_delay` after the others.
+/// Returns the rules under which views have ended since.
+fn restart_with_late_successor(start_delay: Duration) -> Result<Vec<Option<Rule>>, Violation> {
+    let mut simulation = start_steady_load(7)?;
+    start_cooldown(&mut simulation)?;
+    simulation.run_for(from_s(3))?;
+    // At this rate the power loss leaves an unprepared proposal, over which the primary resigns.
+    simulation.start_load(Load::new(200.0));
+    simulation.run_for(from_s(1))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Lag)]);
+    let successor = simulation.committee().get_master_primary(View(2));
+    for node in list_nodes(&simulation) {
+        let downtime = from_s(7) + start_delay * u32::from(node == successor);
+        simulation.restart_node(node, CrashKind::PowerLoss, downtime);
+    }
+    simulation.run_for(from_s(12))?;
+    simulation.check_progress(from_s(5))?;
+    Ok(list_rules(&simulation).split_off(1))
+}
+
+#[test]
+fn power_loss_in_the_cooldown_ends_one_view_by_resignation() -> TestResult {
+    let rules = restart_with_late_successor(Duration::ZERO)?;
+    assert_eq!(rules, [Some(Rule::Resignation)]);
+    Ok(())
+}
+
+#[test]
+fn successor_that_starts_late_after_a_power_loss_stays_in_the_cooldown() -> TestResult {
+    for start_delay in [from_ms(1500), from_ms(4500)] {
+        let rules = restart_with_late_successor(start_delay)?;
+        assert_eq!(rules, [Some(Rule::Resignation)], "{start_delay:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn successor_that_stays_down_after_a_power_loss_is_passed() -> TestResult {
+    let rules = restart_with_late_successor(from_s(8))?;
+    assert_eq!(rules, [Some(Rule::Resignation), Some(Rule::Unreachable)]);
+    Ok(())
+}
+
+/// All nodes crash, and the primary starts `start_delay` after the others, on a disk with `damage`. Returns the
+/// cluster and the time from the others' start until the first receipt for a request that is sent then.
+fn restart_with_late_primary(
+    node_count: usize,
+    kind: CrashKind,
+    start_delay: Duration,
+    damage: Option<DiskDamage>,
+) -> Result<(Simulation, Duration), Violation> {
+    let mut simulation = start_cluster_in_cooldown(node_count)?;
+    let primary = simulation.get_master_primary();
+    if let Some(damage) = damage {
+        simulation.damage_disk(primary, damage);
+    }
+    let downtime = from_s(1);
+    for node in list_nodes(&simulation) {
+        let delay = start_delay * u32::from(node == primary);
+        simulation.restart_node(node, kind, downtime + delay);
+    }
+    let started_at = simulation.now() + downtime;
+    simulation.run_for(from_s(14))?;
+    let mut completions = simulation.record().completions.iter();
+    let first = completions.find(|it| it.submitted_at >= started_at);
+    let wait = first.expect("the ledger resumes").completed_at - started_at;
+    Ok((simulation, wait))
+}
+
+#[test]
+fn primary_that_stays_down_after_a_restart_costs_under_5_s() -> TestResult {
+    for (node_count, kind) in [(4, CrashKind::Kill), (7, CrashKind::PowerLoss)] {
+        let (simulation, wait) = restart_with_late_primary(node_count, kind, from_s(60), None)?;
+        assert!(wait < MAX_WAIT, "node_count {node_count}: {wait:?}");
+        assert_eq!(list_rules(&simulation)[1..], [Some(Rule::Unreachable)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn primary_that_returns_with_an_empty_disk_is_replaced_at_once() -> TestResult {
+    for start_delay in [0, 1500, 4000].map(from_ms) {
+        let damage = Some(DiskDamage::Wipe);
+        let (simulation, wait) =
+            restart_with_late_primary(4, CrashKind::PowerLoss, start_delay, damage)?;
+        assert!(
+            wait < start_delay + from_s(1),
+            "start_delay {start_delay:?}: {wait:?}"
+        );
+        assert_eq!(list_rules(&simulation)[1..], [Some(Rule::Unreachable)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn primary_that_starts_late_after_a_restart_stays() -> TestResult {
+    for start_delay in [1500, 4500].map(from_ms) {
+        let (simulation, wait) = restart_with_late_primary(7, CrashKind::Kill, start_delay, None)?;
+        assert!(wait < MAX_WAIT, "start_delay {start_delay:?}: {wait:?}");
+        let rules = &list_rules(&simulation)[1..];
+        assert!(
+            rules.iter().all(|rule| *rule == Some(Rule::Resignation)),
+            "start_delay {start_delay:?}: {rules:?}"
+        );
+    }
+    Ok(())
+}

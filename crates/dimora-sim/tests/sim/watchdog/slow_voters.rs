@@ -1,0 +1,104 @@
+//! P3 and P4 in the cooldown, while hostile nodes make the master depend on one slow node (W3).
+
+use dimora_sim::adversary::{Behavior, Context, Verdict};
+use dimora_sim::{Fault, Simulation, Violation};
+use dimora_types::{NodeId, PeerMessage};
+
+use super::slow_clusters::{
+    P3_TIMEOUT, hide_master_votes, list_nodes, start_cluster_in_cooldown, start_coarse_cluster,
+};
+use crate::support::*;
+
+/// The master needs three slow syncs for the proposals that are in flight, and nothing announces the first.
+#[test]
+fn hidden_votes_and_a_voter_whose_disk_turns_slow_replace_no_primary_in_the_cooldown() {
+    for delay in [from_ms(1750), from_ms(1950)] {
+        let mut simulation = start_cluster_in_cooldown(4).unwrap();
+        hide_master_votes(&mut simulation, vec![NodeId(0)]);
+        for _ in 0..4 {
+            let node = NodeId(3);
+            let fault = simulation.start_fault(Fault::SlowDisk { node, delay });
+            simulation.run_for(from_s(12)).unwrap();
+            simulation.stop_fault(fault);
+            simulation.run_for(from_ms(5130)).unwrap();
+        }
+        let rules = &list_rules(&simulation)[1..];
+        assert!(
+            rules.is_empty(),
+            "a voter whose disk turns slow ends views: {rules:?}"
+        );
+    }
+}
+
+/// Neither proposes in the master, nor complains, nor resigns.
+struct StaySilent {
+    withholds_view_change: bool,
+}
+
+impl Behavior for StaySilent {
+    fn filter_send(&mut self, _: NodeId, message: &PeerMessage, _: &mut Context) -> Verdict {
+        match message {
+            PeerMessage::Proposal(proposal) if proposal.instance.is_master() => Verdict::Drop,
+            PeerMessage::Complaint { .. } | PeerMessage::Evidence(_) => Verdict::Drop,
+            PeerMessage::ViewChange { .. } | PeerMessage::NewView(_)
+                if self.withholds_view_change =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+/// Hands the master over to a silent successor beside a node with a round trip of `round_trip_s`. The successor's
+/// false sync time makes that node's round the quorum's, while the backups await the takeover.
+pub fn check_silent_successor(
+    mut simulation: Simulation,
+    round_trip_s: u64,
+    withholds_view_change: bool,
+) -> TestResult {
+    let (successor, distant, nodes) = (NodeId(2), [NodeId(3)], list_nodes(&simulation));
+    for _ in 0..2 * round_trip_s {
+        simulation.start_fault(build_link_delay(&distant, &nodes, 250));
+        simulation.start_fault(build_link_delay(&nodes, &distant, 250));
+        simulation.run_for(from_s(1))?;
+    }
+    simulation.mark_faulty(successor);
+    let false_sync_time = AlterProgress(|progress| progress.sync_ms = 100_000);
+    add_behavior(&simulation, successor, false_sync_time);
+    let behavior = StaySilent {
+        withholds_view_change,
+    };
+    add_behavior(&simulation, successor, behavior);
+    simulation.run_for(from_s(20))?;
+    simulation.resign_primary(simulation.get_master_primary());
+    simulation.run_for(from_s(60))?;
+    let replacements = &simulation.record().replacements;
+    assert_eq!(replacements[2].old_primary, successor);
+    let duration = replacements[2].at - replacements[1].at;
+    assert!(
+        duration <= from_s(5) + P3_TIMEOUT,
+        "a silent successor stays for {duration:?}, round_trip_s {round_trip_s}"
+    );
+    Ok(())
+}
+
+#[test]
+fn silent_successor_beside_a_round_trip_of_six_seconds_is_replaced_within_25_s() -> TestResult {
+    check_silent_successor(start_cluster_in_cooldown(4)?, 6, false)
+}
+
+/// The paused primary has not complained, so it is the one node that is not in the cooldown.
+pub fn start_coarse_cluster_in_cooldown(requests_per_s: f64) -> Result<Simulation, Violation> {
+    let mut simulation = start_coarse_cluster(4, requests_per_s)?;
+    start_cooldown(&mut simulation)?;
+    simulation.run_for(from_s(3))?;
+    Ok(simulation)
+}
+
+#[test]
+fn silent_successor_is_replaced_within_25_s_despite_a_longer_round_trip_or_a_withheld_view_change()
+-> TestResult {
+    check_silent_successor(start_coarse_cluster_in_cooldown(10.0)?, 9, false)?;
+    check_silent_successor(start_coarse_cluster_in_cooldown(10.0)?, 6, true)
+}
