@@ -1,11 +1,11 @@
 //! The messages between a bank and a node, in both directions.
 
-use dimora_consensus::Core;
 use dimora_types::*;
 
 use crate::Target;
-use crate::consensus::{read_clocks, start_replica};
+use crate::client_seeds::{build_client_messages, build_node_messages};
 use crate::samples::*;
+use crate::stored_ledger::STORE;
 
 pub const CLIENT_MESSAGE: Target = Target {
     name: "client_message",
@@ -23,28 +23,69 @@ fn check_client_message(input: &[u8]) -> bool {
     let Some(message) = decode_canonical::<ClientMessage>(input) else {
         return false;
     };
-    if let ClientMessage::Submit { request, .. } = message {
-        let (submitter, public_key) = (request.submitter(), request.public_key());
-        let operation = request.decode_operation();
-        // A nonce follows its tag.
-        let unsigned = match request.split_body().1[1..].first_chunk() {
-            Some(nonce) if request.has_nonce() => {
-                UnsignedRequest::with_nonce(submitter, public_key, *nonce, &operation)
-            }
-            _ => UnsignedRequest::new(submitter, public_key, &operation),
-        };
-        let unsigned = unsigned.expect("a decoded operation is valid");
-        let rebuilt = unsigned.with_signature(request.signature());
-        if request.has_nonce() && !request.reads_replays() {
-            // `with_nonce` writes the other of the two tags.
-            assert_eq!(rebuilt.split_body().1[1..], request.split_body().1[1..]);
-        } else {
-            assert_eq!(rebuilt, *request);
-        }
-        assert_eq!(request.encoded_len(), encode(&request).len());
-        assert_eq!(request.transfers().count(), request.transfer_count());
+    match message {
+        ClientMessage::Submit { request, .. } => check_request(&request),
+        ClientMessage::Query { query, .. } => check_query(query),
+        _ => {}
     }
     true
+}
+
+fn check_query(query: NodeQuery) {
+    let reader = &STORE.reader;
+    let is_read = match query {
+        NodeQuery::Found(founding) => return drop(founding.verify(&CLUSTER.file)),
+        NodeQuery::OfferUpdates(updates) => return drop(CLUSTER.file.extend(&updates)),
+        NodeQuery::History(range) => reader.read_history(&range).is_ok(),
+        NodeQuery::Details(request) => {
+            let page = reader.read_details(request.bank, &request.positions, || false);
+            page.is_ok()
+        }
+        NodeQuery::Evidence { first_view } => {
+            (reader.read_evidence(first_view, MAX_PAGE_EVIDENCE_COUNT)).is_ok()
+        }
+        NodeQuery::Reply { height } => reader.read_header(height).is_ok(),
+        NodeQuery::EntryTime {
+            bank,
+            currency,
+            sequence,
+        } => {
+            reader.bound_pruned_entry(bank, currency, sequence).is_ok()
+                && reader.bound_lost_entry(bank, currency, sequence).is_ok()
+        }
+        NodeQuery::Ledger(LedgerQuery::Command { height, digest }) => {
+            reader.read_command(height, &digest).is_ok()
+        }
+        _ => true,
+    };
+    assert!(is_read, "a query causes a storage error");
+    assert_eq!(
+        reader.get_damage_count(),
+        0,
+        "a query is reported as damage"
+    );
+}
+
+fn check_request(request: &SignedRequest) {
+    let (submitter, public_key) = (request.submitter(), request.public_key());
+    let operation = request.decode_operation();
+    // A nonce follows its tag.
+    let unsigned = match request.split_body().1[1..].first_chunk() {
+        Some(nonce) if request.has_nonce() => {
+            UnsignedRequest::with_nonce(submitter, public_key, *nonce, &operation)
+        }
+        _ => UnsignedRequest::new(submitter, public_key, &operation),
+    };
+    let unsigned = unsigned.expect("a decoded operation is valid");
+    let rebuilt = unsigned.with_signature(request.signature());
+    if request.has_nonce() && !request.reads_replays() {
+        // `with_nonce` writes the other of the two tags.
+        assert_eq!(rebuilt.split_body().1[1..], request.split_body().1[1..]);
+    } else {
+        assert_eq!(rebuilt, *request);
+    }
+    assert_eq!(request.encoded_len(), encode(request).len());
+    assert_eq!(request.transfers().count(), request.transfer_count());
 }
 
 fn check_node_message(input: &[u8]) -> bool {
@@ -63,62 +104,7 @@ fn check_node_message(input: &[u8]) -> bool {
                 .all(|proof| proof.verify(&certificate.header).is_ok())
                 && certificate.verify(CLUSTER.file.committee()).is_ok()
         }
+        NodeMessage::Updates(updates) => CLUSTER.file.extend(&updates).is_ok(),
         _ => true,
     }
-}
-
-fn build_client_messages() -> Vec<ClientMessage> {
-    let range = HistoryRange {
-        bank: BankId(1),
-        currency: Currency::EUR,
-        first_sequence: 1,
-        entry_count: 9,
-    };
-    let queries = [
-        NodeQuery::Status,
-        NodeQuery::History(range),
-        NodeQuery::Evidence {
-            first_view: View(0),
-        },
-    ];
-    let submissions = build_requests()
-        .into_iter()
-        .map(|request| ClientMessage::Submit {
-            request,
-            is_resend: false,
-        });
-    submissions
-        .chain(queries.map(|query| ClientMessage::Query { id: 1, query }))
-        .collect()
-}
-
-fn build_node_messages() -> Vec<NodeMessage> {
-    let History {
-        store, receipts, ..
-    } = build_history();
-    let status = start_replica(Vec::new())
-        .expect("an empty journal is valid")
-        .get_status(read_clocks(1));
-    let results = [
-        Ok(Answer::Status(Box::new(status))),
-        Ok(Answer::History(
-            store.entries.into_values().flatten().collect(),
-        )),
-        Err(Refusal::Malformed("cause".to_owned())),
-    ];
-    let evidence = build_evidence();
-    let evidence_pages = evidence
-        .chunks(MAX_PAGE_EVIDENCE_COUNT)
-        .map(|page| Ok(Answer::Evidence(page.to_vec())));
-    let results = results.into_iter().chain(evidence_pages);
-    let receipts =
-        receipts
-            .into_iter()
-            .map(|Receipt { certificate, proof }| NodeMessage::Receipts {
-                certificate,
-                proofs: vec![proof],
-            });
-    receipts
-        .chain(results.map(|result| NodeMessage::Answer { id: 1, result }))
-        .collect()
 }

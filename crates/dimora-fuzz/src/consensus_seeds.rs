@@ -7,6 +7,7 @@ use dimora_types::*;
 
 use crate::consensus::{read_clocks, start_replica};
 use crate::samples::*;
+use crate::state_transfer::{build_state_requests, build_state_responses};
 
 struct Certificates {
     proposal: Arc<ProposalCertificate>,
@@ -103,6 +104,10 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
                 _ => Vec::new(),
             },
         );
+    let key = TransferKey {
+        payer: BankId(1),
+        id: 1.into(),
+    };
     let mut messages: Vec<_> = sent.map(|envelope| envelope.message).collect();
     messages.extend([
         PeerMessage::Batch(block.batches[0].clone()),
@@ -149,7 +154,30 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
             count: 8,
             filter: BatchFilter::default(),
         }),
+        PeerMessage::Fetch(Fetch::Tips(vec![(NodeId(0), 1)])),
+        PeerMessage::Service(Arc::new(ServiceStatus {
+            version: "0.3.0".parse().expect("the label is valid"),
+            rates: Some(TransferRates::default()),
+            refused_per_s: 1,
+            max_wait_ms: 2,
+            last_block_age_ms: 3,
+            oldest_block_height: 1,
+            backup_age_s: Some(4),
+        })),
+        PeerMessage::Prefetch(Arc::new(RequestKeys {
+            request_digest: tip.digest,
+            window_keys: vec![key],
+            permanent_keys: vec![key],
+        })),
+        PeerMessage::Prefetched(tip.digest),
     ]);
+    let state_responses = build_state_responses().into_iter().map(Arc::new);
+    messages.extend(state_responses.map(PeerMessage::StateResponse));
+    messages.extend(
+        build_state_requests()
+            .into_iter()
+            .map(PeerMessage::StateRequest),
+    );
     messages.extend(
         build_evidence()
             .into_iter()
@@ -178,6 +206,9 @@ pub fn build_journal() -> Vec<JournalRecord> {
             instances: vec![Some(Rank::default()), None],
         },
         JournalRecord::VoteVector(build_vote_vector(3, &proposal)),
+        JournalRecord::WithheldVoteVector(build_vote_vector(3, &proposal).content().clone()),
+        JournalRecord::UnconfirmedStart { lane_height: 1 },
+        JournalRecord::Proof(Arc::new(build_evidence().remove(0))),
         JournalRecord::Proposal(proposal),
         JournalRecord::Lock(lock),
         JournalRecord::ViewCertificate(view),

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use dimora_sim::SimulatedDisk;
-use dimora_storage::{Disk, Store, StoreOptions, VerifyOptions, verify_ledger};
+use dimora_storage::{Disk, Store, VerifyOptions, verify_ledger};
 use dimora_types::*;
 
 use crate::Target;
 use crate::samples::*;
+use crate::stored_ledger::{BLOCK_COUNT, BLOCKS, build_options, build_store};
 
 /// The input is a list of patches: an index among the checksummed regions (u16), an offset in the
 /// region (u16), and the bits to flip.
@@ -22,7 +23,6 @@ pub const DATA_DIRECTORY: Target = Target {
 const PATCH_BYTES: usize = 5;
 const SALT_RANGE: Range<usize> = 44..52;
 const BUCKET_COVERED_BYTES: usize = 60;
-const BLOCK_COUNT: u64 = 6;
 
 /// Bytes of one file, and the CRC-32 that covers them, the file's salt and `offset`.
 struct Region {
@@ -35,8 +35,6 @@ struct Region {
 struct Image {
     files: Vec<(String, Vec<u8>)>,
     regions: Vec<Region>,
-    /// The block that follows the stored ones.
-    next_block: Block,
 }
 
 static IMAGE: LazyLock<Image> = LazyLock::new(|| build_image().expect("the store works"));
@@ -77,55 +75,9 @@ fn find_regions(file_index: usize, file: &[u8]) -> impl Iterator<Item = Region> 
     })
 }
 
-fn build_options() -> StoreOptions {
-    StoreOptions {
-        seed: 1,
-        uses_threads: false,
-        segment_bytes: 4096,
-        checkpoint_transfer_count: 64,
-        id_memtable_record_count: 96,
-        checkpoint_block_count: 4,
-        ..StoreOptions::default()
-    }
-}
-
 fn build_image() -> Result<Image, Box<dyn std::error::Error>> {
     let disk = Arc::new(SimulatedDisk::default());
-    let mut store = Store::open(disk.clone(), &CLUSTER.file, build_options())?;
-    let mut block = build_history().block;
-    for height in 1..=BLOCK_COUNT {
-        let (batches, blocks) = (block.batches.clone(), vec![Arc::new(block.clone())]);
-        store.writer.commit(&GroupCommit {
-            batches,
-            blocks,
-            journal_records: vec![vec![1; 8]],
-            ..Default::default()
-        })?;
-        let certificates = vec![certify_header(store.executor.execute(&block)?.header)];
-        store.writer.commit(&GroupCommit {
-            certificates,
-            ..Default::default()
-        })?;
-        // Half of the ids repeat the previous block's, so that execution reads the index.
-        let transfers = (16 * height..16 * height + 32).map(|id| {
-            Transfer::new(
-                u128::from(id).into(),
-                BankId(2),
-                Amount(1),
-                Currency::EUR,
-                TIME,
-            )
-        });
-        let request = CLUSTER.sign_request(
-            Submitter::Bank(BankId(1)),
-            &Operation::Transfers(transfers.collect()),
-        );
-        block = CLUSTER.build_block(
-            Some(&block),
-            TIME,
-            [vec![request], build_requests()[..3].to_vec()].concat(),
-        );
-    }
+    let store = build_store(disk.clone())?;
     store.writer.close()?;
 
     let (mut names, mut files, mut regions) = (disk.list_files()?, Vec::new(), Vec::new());
@@ -144,11 +96,7 @@ fn build_image() -> Result<Image, Box<dyn std::error::Error>> {
         );
         files.push((name, bytes));
     }
-    Ok(Image {
-        files,
-        regions,
-        next_block: block,
-    })
+    Ok(Image { files, regions })
 }
 
 fn build_disk(input: &[u8]) -> std::io::Result<Arc<SimulatedDisk>> {
@@ -190,6 +138,7 @@ fn check_directory(input: &[u8]) -> bool {
     for height in 1..=BLOCK_COUNT {
         is_readable &=
             store.reader.read_block(height).is_ok() & store.reader.read_certificate(height).is_ok();
+        is_readable &= store.reader.read_outcomes(height..height + 1).is_ok();
     }
     for bank in [1, 2].map(BankId) {
         let range = HistoryRange {
@@ -200,7 +149,10 @@ fn check_directory(input: &[u8]) -> bool {
         };
         is_readable &= store.reader.read_history(&range).is_ok();
     }
-    let is_executed = store.executor.execute(&IMAGE.next_block).is_ok();
+    let is_executed = store
+        .executor
+        .execute(&BLOCKS[BLOCK_COUNT as usize])
+        .is_ok();
     is_verified & is_readable & is_executed & store.executor.write_checkpoint().is_ok()
 }
 

@@ -7,6 +7,8 @@ use dimora_types::*;
 use dimora_watchdog::{explain_verdict, verify_evidence};
 
 use crate::Target;
+use crate::request_samples::build_requests;
+use crate::resumption::build_resumed_cluster;
 use crate::samples::*;
 
 pub const CLUSTER_FILE: Target = Target {
@@ -53,9 +55,13 @@ fn build_cluster_seeds() -> Vec<Vec<u8>> {
         updates: updates.map(Into::into).collect(),
         ..CLUSTER.file.spec().clone()
     };
-    [&CLUSTER.file, &TestCluster::from_spec(spec).file]
-        .map(|file| file.to_toml().into_bytes())
-        .into()
+    [
+        &CLUSTER.file,
+        &TestCluster::from_spec(spec).file,
+        &build_resumed_cluster(),
+    ]
+    .map(|file| file.to_toml().into_bytes())
+    .into()
 }
 
 fn check_cluster_file(input: &[u8]) -> bool {

@@ -3,12 +3,15 @@
 use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_ledger::testing::{TEST_BALANCE, TestCluster, derive_test_key};
+use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_ledger::{Ledger, MemoryStore};
 use dimora_types::*;
 
+use crate::request_samples::build_requests;
+
 pub static CLUSTER: LazyLock<TestCluster> = LazyLock::new(|| TestCluster::new(4, 3));
 pub const TIME: Timestamp = Timestamp(1_800_000_000_000);
+pub const NEXT_DAY_TIME: Timestamp = Timestamp(TIME.0 + 1000 * DAY_S as u64);
 
 /// Decodes `input`, and checks that it is the only encoding of its value.
 pub fn decode_canonical<T: BorshDeserialize + BorshSerialize>(input: &[u8]) -> Option<T> {
@@ -25,6 +28,13 @@ pub fn sign_as_node<T: Signable>(node: u8, content: T) -> Arc<Signed<T>> {
         &key,
         CLUSTER.file.cluster_id(),
     ))
+}
+
+pub fn sign_as_operators(mut command: SignedCommand) -> SignedCommand {
+    for operator in [0, 1].map(Submitter::Operator) {
+        command.add_signature(CLUSTER.file.cluster_id(), &derive_test_key(operator));
+    }
+    command
 }
 
 pub fn build_complaint(node: u8) -> Arc<Signed<Complaint>> {
@@ -93,165 +103,6 @@ pub fn build_evidence() -> Vec<Evidence> {
         .into()
 }
 
-/// Returns one action of each kind. In this order all but the last succeed.
-pub fn build_actions() -> Vec<AdminAction> {
-    let derive_public_key = |id| derive_test_key(Submitter::Bank(BankId(id))).public_key();
-    let (bank, node) = (BankId(4), NodeId(2));
-    let member = Bank {
-        id: bank,
-        name: "bank-4".parse().expect("the name is valid"),
-        bic: "AAAADEFFXXX".parse().ok(),
-        member_id: "4".parse().ok(),
-        public_key: derive_public_key(40),
-        is_suspended: false,
-    };
-    vec![
-        AdminAction::RegisterBank(Box::new(member)),
-        AdminAction::SetBankKey {
-            bank,
-            public_key: derive_public_key(4),
-        },
-        AdminAction::SuspendBank { bank },
-        AdminAction::ResumeBank { bank },
-        AdminAction::Fund {
-            bank,
-            amount: TEST_BALANCE,
-        },
-        AdminAction::Withdraw {
-            bank,
-            amount: TEST_BALANCE,
-        },
-        AdminAction::SetCreditLimit {
-            bank,
-            limit: TEST_BALANCE,
-        },
-        AdminAction::SetOperators(CLUSTER.file.directory().operators().clone()),
-        AdminAction::SetNodeAddress {
-            node,
-            address: "localhost:0".parse().expect("the label is valid"),
-        },
-        AdminAction::SetNodeKey {
-            node,
-            public_key: derive_public_key(41),
-        },
-        AdminAction::RevokeNodeKey {
-            node,
-            revocation: Revocation {
-                last_height: 1,
-                last_view: View(0),
-            },
-        },
-        AdminAction::Batch(Box::new(ActionBatch::new(
-            vec![
-                AdminAction::ResumeBank { bank },
-                AdminAction::SuspendDebits { bank },
-            ],
-            Digest([7; 32]),
-        ))),
-    ]
-}
-
-/// Returns requests that use every operation, and that leave one transfer pending.
-pub fn build_requests() -> Vec<Arc<SignedRequest>> {
-    let build_transfer = |id: u128| Transfer {
-        reference: Reference::new("é 17").expect("the reference is valid"),
-        expires_at: (id == 2).then_some(Timestamp(TIME.0 + 60_000)),
-        is_two_phase: id > 1,
-        is_linked: id == 1,
-        details: (id == 3).then(|| {
-            Arc::new(SealedDetails {
-                hash: Digest([1; 32]),
-                payee_key_number: 1,
-                payer_key_number: 0,
-                ciphertext: [2; 3].into(),
-            })
-        }),
-        repeat_checks: RepeatChecks {
-            is_undated: id != 2,
-            guards: [
-                (id == 1).then(|| Guard::new("key", &id, GuardMode::AnyOutcome)),
-                None,
-            ],
-            customer_digest: (id == 3).then_some(7),
-        },
-        note: (PayerNote::new(b"TP-1").filter(|_| id == 1)).map(Arc::new),
-        ..Transfer::new(id.into(), BankId(2), Amount(1250), Currency::EUR, TIME)
-    };
-    let key = TransferKey {
-        payer: BankId(1),
-        id: 2.into(),
-    };
-    let resolution = Resolution {
-        key,
-        decision: Decision::Accept,
-        created_at: TIME,
-    };
-    let queries = [
-        Query::Accounts,
-        Query::Transfer(key),
-        Query::FindBank("AAAADEFF123".parse().expect("the alias is valid")),
-        Query::GetBank(BankId(1)),
-        Query::AdminSequence,
-        Query::HasUnguardedIds,
-        Query::DetailsKeys(vec![BankId(2)]),
-    ];
-    let sign_as_bank =
-        |id, operation| CLUSTER.sign_request(Submitter::Bank(BankId(id)), &operation);
-    let returned = Transfer {
-        return_of: Some(Return {
-            original_id: 1.into(),
-            reason: ReasonCode::UNSPECIFIED,
-        }),
-        ..Transfer::new(1.into(), BankId(1), Amount(1), Currency::EUR, TIME)
-    };
-    let bound = Some(Bound {
-        time: TIME,
-        entry_count: Some(1),
-    });
-    let pin = PinRequest {
-        currency: Currency::EUR,
-        start: bound,
-        end: None,
-    };
-    let mut requests = vec![
-        sign_as_bank(
-            2,
-            Operation::SetDetailsKey(DetailsKey {
-                number: 1,
-                public_key: [3; 32],
-            }),
-        ),
-        sign_as_bank(
-            1,
-            Operation::Transfers((1..=3).map(build_transfer).collect()),
-        ),
-        sign_as_bank(2, Operation::Resolve(vec![resolution])),
-        CLUSTER.sign_call(BankId(2), 0, &Operation::Transfers(vec![returned])),
-        sign_as_bank(1, Operation::Pin(pin)),
-    ];
-    requests.extend(
-        (1..)
-            .zip(build_actions())
-            .map(|(number, each)| CLUSTER.sign_command(number, each)),
-    );
-    requests.extend(queries.map(|query| {
-        sign_as_bank(
-            2,
-            Operation::Query {
-                nonce: [1; 16],
-                query,
-            },
-        )
-    }));
-    requests.extend(build_evidence().into_iter().map(|evidence| {
-        CLUSTER.sign_request(
-            Submitter::Node(NodeId(1)),
-            &Operation::RecordEvidence(evidence),
-        )
-    }));
-    requests
-}
-
 /// The result of executing [`build_requests`] as the first block.
 pub struct History {
     pub block: Block,
@@ -307,6 +158,19 @@ pub fn build_history() -> History {
         store,
         receipts: receipts.collect(),
     }
+}
+
+/// Returns the state after [`build_history`] and a block that closes its day.
+pub fn build_closed_day() -> (Ledger, MemoryStore) {
+    let History {
+        block,
+        mut ledger,
+        mut store,
+        ..
+    } = build_history();
+    let block = CLUSTER.build_block(Some(&block), NEXT_DAY_TIME, Vec::new());
+    (ledger.execute_block(&mut store, &block)).expect("the block is the second");
+    (ledger, store)
 }
 
 pub fn certify_header(header: BlockHeader) -> Arc<BlockCertificate> {

@@ -1,0 +1,6 @@
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03"><FIToFIPmtStsReq>
+<GrpHdr><MsgId>M1</MsgId><CreDtTm>2026-01-09T10:30:00+01:00</CreDtTm></GrpHdr>
+<TxInf><OrgnlGrpInf><OrgnlMsgId>M0</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>
+<OrgnlEndToEndId>E1</OrgnlEndToEndId><OrgnlUETR>3f2b8c1e-5d4a-4e6f-9a7b-0c1d2e3f4a5b</OrgnlUETR>
+<InstdAgt><FinInstnId><BICFI>DIMOZZ02</BICFI></FinInstnId></InstdAgt></TxInf>
+</FIToFIPmtStsReq></Document>
