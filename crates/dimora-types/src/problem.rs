@@ -123,6 +123,27 @@ impl Problem {
         "stalled_archive",
     ];
 
+    /// Returns the oldest supported client wire version that can decode this problem.
+    pub fn get_first_wire_version(&self) -> u16 {
+        match self {
+            Self::WrongClock { .. }
+            | Self::DuplicateProcess { .. }
+            | Self::BlockUnavailable { .. }
+            | Self::UnfinishedKeyChange { .. }
+            | Self::AwaitingRepair { .. }
+            | Self::IncompleteHistory
+            | Self::DamagedLog { .. }
+            | Self::DamagedIdLog
+            | Self::UnexecutedUpdate { .. }
+            | Self::UncheckedHistory => 2,
+            Self::AwaitingFounding { .. }
+            | Self::AwaitingLedger
+            | Self::PruningNotPermitted
+            | Self::MissingFile
+            | Self::StalledArchive => 3,
+        }
+    }
+
     /// Returns `None` for a problem of the node that reports it.
     pub fn named_node(&self) -> Option<NodeId> {
         match self {

@@ -8,7 +8,8 @@ use dimora_storage::Reader;
 use dimora_types::{
     AccountEntry, AccountTail, Answer, BankId, EntryExtras, EntryKind, EntryPoll, Evidence, Height,
     HistoryRange, LedgerAnswer, MAX_PAGE_EVIDENCE_COUNT, MAX_POLL_ENTRY_COUNT, NodeMessage,
-    NodeQuery, PublicKey, Refusal, Reply, SecretKey, Signed, Submitter, View, measure_encoded_len,
+    NodeQuery, PublicKey, Refusal, ReplicaStatus, Reply, SecretKey, Signed, Submitter, View,
+    measure_encoded_len,
 };
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -196,6 +197,12 @@ impl QuerySession {
         }
     }
 
+    /// Omits the problems that the client cannot decode, since a bank's client asks for the status too.
+    fn answer_status(&self, mut status: ReplicaStatus) -> Answer {
+        (status.problems).retain(|problem| problem.get_first_wire_version() <= self.version);
+        Answer::Status(status.into())
+    }
+
     /// Returns the answer, or `None` if it will arrive in the connection's outbox.
     pub fn start_query(
         &self,
@@ -222,9 +229,9 @@ impl QuerySession {
             false => &self.service.anonymous_queries,
         };
         match query {
-            NodeQuery::Status => Ok(Some(Answer::Status(context.build_operator_status().into()))),
+            NodeQuery::Status => Ok(Some(self.answer_status(context.build_operator_status()))),
             NodeQuery::HistoryStatus => {
-                Ok(Some(Answer::Status(context.build_history_status().into())))
+                Ok(Some(self.answer_status(context.build_history_status())))
             }
             NodeQuery::Links => {
                 let links = context.metrics.links.list_links(std::time::Instant::now());

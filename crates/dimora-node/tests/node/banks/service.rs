@@ -224,6 +224,26 @@ async fn entries_have_extras_only_for_a_client_that_decodes_them() {
 }
 
 #[tokio::test]
+async fn status_omits_the_problems_that_the_wire_version_lacks() {
+    let mut cluster = Cluster::create();
+    (0..4).for_each(|index| cluster.start_node(index));
+    let list_problem_kinds = async |version| {
+        let versions = VersionRange {
+            oldest: version,
+            newest: version,
+        };
+        let mut client = (cluster.connect_with_versions(0, get_bank_key(1), versions)).await;
+        let Ok(Answer::Status(status)) = client.query(NodeQuery::Status).await else {
+            panic!("a client of version {version} got no status");
+        };
+        Vec::from_iter(status.problems.iter().map(|problem| problem.kind()))
+    };
+    let awaits_founding = async || list_problem_kinds(3).await == ["awaiting_founding"];
+    wait_until("the node awaits a founding", awaits_founding).await;
+    assert!(list_problem_kinds(2).await.is_empty());
+}
+
+#[tokio::test]
 async fn only_the_owner_can_request_a_handover() {
     let cluster = Cluster::start().await;
     let primary = cluster.get_node(0).get_status().master_primary;
