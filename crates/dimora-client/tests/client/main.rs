@@ -2,6 +2,7 @@
 
 mod cursors;
 mod feeds;
+mod forks;
 mod history_queries;
 mod mock;
 mod periods;

@@ -13,7 +13,7 @@ use dimora_types::{
 };
 use tokio::time::timeout;
 
-use crate::banks::service::create_history_query;
+use crate::banks::account_queries::create_history_query;
 use crate::banks::settlement::settle_transfer;
 use crate::fixture::{Cluster, TEST_TIMEOUT, get_bank_key, get_node_key, wait_until};
 

@@ -3,3 +3,4 @@
 mod adoption;
 mod full_disk;
 mod hung_disk;
+pub mod read_errors;

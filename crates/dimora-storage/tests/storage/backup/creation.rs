@@ -1,4 +1,4 @@
-//! A backup is complete or refused, and a repeated one copies only what is new.
+//! A backup is complete or refused.
 
 use std::io;
 use std::sync::Arc;
@@ -7,12 +7,10 @@ use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::Timestamp;
 
-use crate::backup::restore::{count_served_entries, restore_disk};
+use crate::backup::restore::restore_disk;
 use crate::faults::damage::prune_store;
 use crate::faulty_disk::FaultyDisk;
-use crate::script::{
-    Script, create_options, flip_bit, forge_value, list_files, read_file, read_files,
-};
+use crate::script::{Script, flip_bit, list_files, read_file, read_files};
 
 /// Afterwards `target` passes for a copy of the backup, which a start restores in place.
 pub fn write_backup(
@@ -50,29 +48,6 @@ pub fn copy_disk(script: &Script, source: &SimulatedDisk, scope: BackupScope) ->
         )
     );
     target
-}
-
-#[test]
-fn a_repeated_backup_copies_only_what_is_new_and_keeps_pruned_blocks() {
-    let (script, disk) = (Script::new(60), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 50);
-    let backup = copy_disk(&script, &disk, BackupScope::Full);
-    prune_store(&script.open_store(&disk).unwrap().reader, 2);
-    script.write_certified_blocks(&disk, 52);
-    let report = write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
-    assert!(report.copied_bytes * 3 < report.reused_bytes, "{report:?}");
-    let verified = script.verify_disk(&backup).unwrap();
-    assert_eq!((verified.first_height, verified.certified_height), (1, 52));
-
-    script.write_certified_blocks(&disk, 60);
-    prune_store(&script.open_store(&disk).unwrap().reader, 0);
-    let files = read_files(&backup);
-    let result = write_backup(&script, &disk, &backup, BackupScope::Full);
-    assert!(
-        matches!(result, Err(StorageError::BackupGap(53))),
-        "{result:?}"
-    );
-    assert!(read_files(&backup) == files);
 }
 
 #[test]
@@ -239,165 +214,6 @@ fn a_node_reads_the_time_of_its_last_backup() {
     }
 }
 
-/// Without block 1 nothing can rebuild the id log, so the earlier backup may hold the only intact copy.
-#[test]
-fn a_damaged_id_log_never_replaces_that_of_an_earlier_snapshot() {
-    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 20);
-    let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
-    script.write_certified_blocks(&disk, 30);
-    let (name, files) = (list_files(&disk, ".pages").remove(0), read_files(&snapshot));
-    flip_bit(&disk, &name, 100);
-    let error = write_backup(&script, &disk, &snapshot, BackupScope::Snapshot).unwrap_err();
-    assert!(error.to_string().starts_with(&name), "{error}");
-    assert!(read_files(&snapshot) == files);
-
-    // From block 1 the backup leaves out what is damaged, so it verifies and restores.
-    flip_bit(&disk, "evidence-000000000000.dat", 80);
-    let backup = copy_disk(&script, &disk, BackupScope::Full);
-    for checks_every_block in [true, false] {
-        let (restored, _) = restore_disk(&script, &backup, checks_every_block).unwrap();
-        script.check_reads(&script.open_store(&restored).unwrap().reader);
-    }
-}
-
-/// Without block 1 nothing can rebuild the history either.
-#[test]
-fn a_damaged_history_never_replaces_that_of_an_earlier_backup() {
-    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 20);
-    let whole = copy_disk(&script, &disk, BackupScope::Full);
-    prune_store(&script.open_store(&disk).unwrap().reader, 2);
-    let pruned = copy_disk(&script, &disk, BackupScope::Full);
-    script.write_certified_blocks(&disk, 30);
-    let (image, earlier_image) = (disk.copy_image(), pruned.copy_image());
-    let count_restored_entries = || {
-        let (restored, _) = restore_disk(&script, &pruned, true).unwrap();
-        count_served_entries(&script, &script.open_store(&restored).unwrap().reader)
-    };
-    write_backup(&script, &disk, &pruned, BackupScope::Full).unwrap();
-    let expected_count = count_restored_entries();
-    pruned.restore_image(earlier_image.clone());
-    let mut run_names = list_files(&disk, ".run");
-    run_names.retain(|name| name.starts_with("history") && pruned.open_file(name).is_err());
-    let run_name = run_names.pop().unwrap();
-    for (damaged_names, offset, restarts_node) in [
-        (&[&*run_name][..], 100, false),
-        (&[&*run_name], 10, true),
-        (&["history", "history.copy"], 100, false),
-    ] {
-        disk.restore_image(image.clone());
-        damaged_names
-            .iter()
-            .for_each(|name| flip_bit(&disk, name, offset));
-        if restarts_node {
-            script.open_store(&disk).unwrap();
-        }
-        pruned.restore_image(earlier_image.clone());
-        let report = write_backup(&script, &disk, &pruned, BackupScope::Full).unwrap();
-        assert!(report.last_height == 30 && !report.is_history_incomplete);
-        assert!(count_restored_entries() >= expected_count);
-
-        let first = SimulatedDisk::default();
-        let report = write_backup(&script, &disk, &first, BackupScope::Full).unwrap();
-        assert!(report.is_history_incomplete);
-        script.verify_disk(&first).unwrap();
-        write_backup(&script, &disk, &whole, BackupScope::Full).unwrap();
-        script.verify_disk(&whole).unwrap();
-    }
-    disk.restore_image(image);
-    write_backup(&script, &disk, &pruned, BackupScope::Full).unwrap();
-}
-
-#[test]
-fn a_start_removes_the_files_of_a_killed_restore_in_place() {
-    let script = Script::new(2);
-    let disk = script.write_disk();
-    disk.create_file("staged-checkpoint").unwrap();
-    script.open_store(&disk).unwrap();
-    assert!(disk.open_file("staged-checkpoint").is_err());
-}
-
-#[test]
-fn a_damaged_history_never_replaces_that_of_an_earlier_snapshot() {
-    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 20);
-    let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
-    script.write_certified_blocks(&disk, 30);
-    let mut run_names = list_files(&disk, ".run");
-    run_names.retain(|name| name.starts_with("history"));
-    flip_bit(&disk, &run_names.pop().unwrap(), 100);
-    let files = read_files(&snapshot);
-    let result = write_backup(&script, &disk, &snapshot, BackupScope::Snapshot);
-    assert!(matches!(result, Err(StorageError::DamagedHistory)));
-    assert!(read_files(&snapshot) == files);
-    copy_disk(&script, &disk, BackupScope::Snapshot);
-}
-
-#[test]
-fn a_repeated_backup_replaces_a_damaged_file_of_the_earlier_one() {
-    let (script, disk) = (Script::generate(20, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 20);
-    let backup = copy_disk(&script, &disk, BackupScope::Full);
-    for name in list_files(&backup, "")
-        .iter()
-        .filter(|it| *it != "manifest")
-    {
-        flip_bit(&backup, name, read_file(&backup, name).len() - 1);
-        script.verify_disk(&backup).expect_err(name);
-        write_backup(&script, &disk, &backup, BackupScope::Full).unwrap();
-        script.verify_disk(&backup).expect(name);
-    }
-    flip_bit(&backup, "segment-000000000001.log", 500);
-    prune_store(&script.open_store(&disk).unwrap().reader, 1);
-    let result = write_backup(&script, &disk, &backup, BackupScope::Full);
-    assert!(matches!(result, Err(StorageError::DamagedBackup(_))));
-}
-
-#[test]
-fn a_repeated_backup_leaves_no_gap_before_or_among_its_kept_segments() {
-    let script = Script::new(30);
-    let mut success_count = 0;
-    for height in 10..20 {
-        let disk = SimulatedDisk::default();
-        // At some heights the last segment is full, and the next commit seals it.
-        script.advance_store(&mut script.open_store(&disk).unwrap(), height);
-        let backup = copy_disk(&script, &disk, BackupScope::Full);
-        script.write_certified_blocks(&disk, 30);
-        disk.remove_file(&list_files(&backup, ".log").pop().unwrap())
-            .unwrap();
-        success_count +=
-            usize::from(write_backup(&script, &disk, &backup, BackupScope::Full).is_ok());
-        let report = script.verify_disk(&backup).unwrap();
-        assert!(report.first_height == 1 && report.last_height >= height);
-    }
-    assert!(success_count > 0);
-
-    let disk = script.write_disk();
-    let (image, names) = (disk.copy_image(), list_files(&disk, ".log"));
-    prune_store(&script.open_store(&disk).unwrap().reader, 2);
-    let pruned = copy_disk(&script, &disk, BackupScope::Full);
-    let kept_count = list_files(&pruned, ".log").len();
-    disk.restore_image(image);
-    disk.remove_file(&names[names.len() - kept_count - 1])
-        .unwrap();
-    let result = write_backup(&script, &disk, &pruned, BackupScope::Full);
-    assert!(matches!(result, Err(StorageError::BackupGap(_))));
-}
-
-#[test]
-fn a_repeated_backup_refuses_another_chain() {
-    let (script, fork) = (Script::new(12), Script::generate(30, 3, 3600));
-    let [disk, other_disk] = std::array::from_fn(|_| SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 12);
-    fork.write_certified_blocks(&other_disk, 30);
-    for scope in [BackupScope::Full, BackupScope::Snapshot] {
-        let backup = copy_disk(&script, &disk, scope);
-        let result = write_backup(&script, &other_disk, &backup, scope);
-        assert!(matches!(result, Err(StorageError::DivergentSource(_))));
-    }
-}
-
 #[test]
 fn a_snapshot_gets_the_certificate_that_its_source_lacks_or_is_refused() {
     let (script, fork) = (Script::generate(30, 40, 3600), Script::new(30));
@@ -418,30 +234,6 @@ fn a_snapshot_gets_the_certificate_that_its_source_lacks_or_is_refused() {
     snapshot.set_creation_id(Some(2));
     let store = script.open_store(&snapshot).unwrap();
     assert_eq!(store.executor.ledger().height(), 30);
-}
-
-#[test]
-fn a_start_refuses_a_backup_and_restores_a_copy_of_it() {
-    let (script, disk) = (Script::new(8), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 8);
-    let [original, copy] = std::array::from_fn(|_| tempfile::tempdir().unwrap());
-    let (backup, cluster) = (
-        Arc::new(FileDisk::open(original.path()).unwrap()),
-        &script.cluster.file,
-    );
-    create_backup(Arc::new(disk), backup.clone(), cluster, &Default::default()).unwrap();
-    let files = read_files(&*backup);
-    for (name, bytes) in &files {
-        std::fs::write(copy.path().join(name), bytes).unwrap();
-    }
-    let result = Store::open_directory(original.path(), cluster, create_options());
-    assert!(matches!(result, Err(StorageError::BackupAsDataDirectory)));
-    assert!(read_files(&*backup) == files);
-    // A file system without birth times cannot tell the two apart, and refuses both.
-    let has_birth_times = copy.path().metadata().unwrap().created().is_ok();
-    let store = Store::open_directory(copy.path(), cluster, create_options());
-    let height = store.ok().map(|store| store.reader.get_last_height());
-    assert_eq!(height, has_birth_times.then_some(8));
 }
 
 /// The node records evidence, seals segments, writes checkpoints and may prune, all at one step of the tool.
@@ -495,101 +287,4 @@ fn a_backup_opens_the_evidence_one_file_at_a_time() {
     .unwrap();
     assert_eq!(list_files(&*backup, ".dat").len(), 300);
     assert!(source.get_max_open_file_count() < 30);
-}
-
-/// The backup keeps its first checkpoint and history, which the node has pruned in part.
-#[test]
-fn a_kept_file_that_is_damaged_is_replaced_or_refused() {
-    let (script, disk) = (Script::generate(50, 40, 3600), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 30);
-    prune_store(&script.open_store(&disk).unwrap().reader, 4);
-    let backup = copy_disk(&script, &disk, BackupScope::Full);
-    let update_backup = || {
-        let report = write_backup(&script, &disk, &backup, BackupScope::Full)?;
-        let (restored, _) = restore_disk(&script, &backup, true).unwrap();
-        let reader = script.open_store(&restored).unwrap().reader;
-        let entry_count = count_served_entries(&script, &reader);
-        Ok::<_, StorageError>((report.checkpoint_height, entry_count))
-    };
-    let mut refusal_count = 0;
-    for height in [31, 50] {
-        script.write_certified_blocks(&disk, height);
-        update_backup().unwrap();
-        prune_store(&script.open_store(&disk).unwrap().reader, 1);
-        let (expected, image) = (update_backup().unwrap(), backup.copy_image());
-        let mut names = [list_files(&backup, ".run"), list_files(&backup, ".pages")].concat();
-        names.extend(["checkpoint", "history"].map(String::from));
-        for (name, offset) in names.iter().flat_map(|name| [(name, 20), (name, 70)]) {
-            flip_bit(&backup, name, offset);
-            let (files, result) = (read_files(&backup), update_backup());
-            if disk.open_file(name).is_ok() {
-                assert_eq!(result.expect(name), expected, "{name}");
-            } else {
-                assert!(matches!(result, Err(StorageError::DamagedBackup(_))));
-                assert!(read_files(&backup) == files);
-                refusal_count += 1;
-            }
-            backup.restore_image(image.clone());
-        }
-    }
-    assert!(refusal_count > 0);
-    // A backup of an earlier release has no second copy.
-    for name in ["history", "history.copy"] {
-        drop(backup.remove_file(name));
-    }
-    assert!(matches!(
-        update_backup(),
-        Err(StorageError::DamagedBackup(_))
-    ));
-}
-
-#[test]
-fn a_node_that_is_restored_from_its_snapshot_can_repeat_it() {
-    let (script, disk) = (Script::new(20), SimulatedDisk::default());
-    script.write_certified_blocks(&disk, 20);
-    let snapshot = copy_disk(&script, &disk, BackupScope::Snapshot);
-    let (restored, _) = restore_disk(&script, &snapshot, true).unwrap();
-    write_backup(&script, &restored, &snapshot, BackupScope::Snapshot).unwrap();
-}
-
-#[test]
-fn a_start_refuses_a_backup_whose_manifest_has_no_creation_id() {
-    let script = Script::new(8);
-    let backup = copy_disk(&script, &script.write_disk(), BackupScope::Full);
-    // Version 1 ends before the id and its tag.
-    let mut bytes = read_file(&backup, "manifest");
-    bytes.truncate(bytes.len() - 17);
-    let length = bytes.len() as u32 - 65;
-    bytes[8] = 1;
-    bytes[60..64].copy_from_slice(&length.to_le_bytes());
-    let checksum = crc32fast::hash(&bytes[..52]);
-    bytes[52..56].copy_from_slice(&checksum.to_le_bytes());
-    backup.remove_file("manifest").unwrap();
-    backup
-        .create_file("manifest")
-        .unwrap()
-        .write_at(0, &bytes)
-        .unwrap();
-    forge_value(&backup, "manifest", |_| {});
-    assert!(matches!(
-        script.open_store(&backup),
-        Err(StorageError::BackupAsDataDirectory)
-    ));
-    restore_disk(&script, &backup, true).unwrap();
-}
-
-#[test]
-fn a_start_refuses_a_backup_on_a_file_system_without_birth_times() {
-    let script = Script::new(4);
-    let source = script.write_disk();
-    // A network file system may hide them from the command, from the node, or from both.
-    for (creation_id, later_id) in [(None, None), (Some(1), None), (None, Some(1))] {
-        let backup = SimulatedDisk::default();
-        backup.set_creation_id(creation_id);
-        let (source, target) = (Arc::new(source.clone()), Arc::new(backup.clone()));
-        create_backup(source, target, &script.cluster.file, &Default::default()).unwrap();
-        backup.set_creation_id(later_id);
-        let result = script.open_store(&backup);
-        assert!(matches!(result, Err(StorageError::BackupAsDataDirectory)));
-    }
 }

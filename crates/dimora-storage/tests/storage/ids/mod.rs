@@ -2,6 +2,7 @@
 
 pub mod id_window;
 mod index_model;
+mod index_rebuild;
 mod large_window;
 mod page_repair;
 pub mod permanent_log;

@@ -3,6 +3,9 @@
 mod backfill;
 mod compaction;
 mod forks;
+mod gaps;
+mod group_commit;
 pub mod headers;
 mod maintenance;
 mod outcomes;
+mod repair_order;
