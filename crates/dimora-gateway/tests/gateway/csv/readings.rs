@@ -137,3 +137,32 @@ fn row_whose_numeric_reference_equals_a_member_id_is_accepted() {
         assert!(import(row).expect_err(row).contains("two rows"), "{row}");
     }
 }
+
+/// Each damaged row has the bytes of an ordinary one.
+fn assert_refused_or_paid_as_intended(header: &str, intact_row: &str, damaged_row: &str) {
+    let import = |row| import_in_euros(&format!("{header}\n{row}\n"));
+    let expected = import(intact_row).unwrap();
+    if let Ok(payments) = import(damaged_row) {
+        assert_eq!(payments, expected, "a damaged row is paid as written");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a damaged row is paid as written")]
+fn unquoted_number_before_an_omitted_last_cell_is_not_paid_as_the_amount() {
+    assert_refused_or_paid_as_intended(
+        "id,payee,reference,amount,invoice no",
+        "A,b,\"Fee for 1,250.00\",96013,",
+        "A,b,Fee for 1,250.00,96013",
+    );
+}
+
+#[test]
+#[should_panic(expected = "a damaged row is paid as written")]
+fn amount_that_is_joined_to_the_id_of_the_next_row_is_not_paid() {
+    assert_refused_or_paid_as_intended(
+        "id,payee,amount,reference,cost centre",
+        "1,b,10.5\n2,c,20",
+        "1,b,10.52,c,20",
+    );
+}
