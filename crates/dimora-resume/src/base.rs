@@ -116,7 +116,8 @@ impl Pool {
         Some(chain)
     }
 
-    /// Returns the nodes whose disk is intact, and holds a vote vector as new as any that a peer has of it.
+    /// Returns the nodes whose disk is intact, and holds a vote vector as new as any that a peer
+    /// has of it.
     pub(crate) fn list_current_nodes(&self) -> BTreeSet<NodeId> {
         let get_sequence = |report: &DiskReport, node| {
             let certified = report.locks.iter().flat_map(|lock| &lock.vote_vectors);

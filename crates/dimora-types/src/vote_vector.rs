@@ -61,6 +61,7 @@ impl Votes {
 }
 
 impl Signable for VoteVector {
+    /// Journals and certificates hold signatures under this domain, so it keeps the type's former name.
     const DOMAIN: &'static str = "dimora/statement/1";
 }
 

@@ -41,7 +41,8 @@ pub struct Recovery {
     nonce: u128,
     /// Set if the driver has found the disk damaged.
     is_damaged: bool,
-    /// Set if the journal holds a vote vector of this node, or the operators have authorized this start.
+    /// Set if the journal holds a vote vector of this node, or the operators have authorized this
+    /// start.
     is_founded: bool,
     /// The height of this node's own lane on its disk, at the start.
     stored_lane_height: Height,
@@ -86,8 +87,9 @@ impl Recovery {
         self.is_founded = true;
     }
 
-    /// Returns true if voting could start a second ledger. Of f+1 peers with a vote vector one is correct,
-    /// so the ledger was founded. A node that knows of its loss awaits the vote vectors of 2f+1 anyway.
+    /// Returns true if voting could start a second ledger. Of f+1 peers with a vote vector one is
+    /// correct, so the ledger was founded. A node that knows of its loss awaits the vote vectors of
+    /// 2f+1 anyway.
     pub fn is_awaiting_founding(&self, env: &Environment) -> bool {
         !self.is_founded
             && !self.has_lost_data

@@ -24,7 +24,8 @@ impl Recovery {
         !self.is_probe_complete || self.has_lost_data
     }
 
-    /// Probes each peer that has not answered, or whose answer lacks a vote vector that this node needs.
+    /// Probes each peer that has not answered, or whose answer lacks a vote vector that this node
+    /// needs.
     pub fn send_probes(&self, env: &Environment, outbox: &mut Outbox) {
         if !self.is_probing() {
             return;
@@ -105,7 +106,8 @@ impl Recovery {
         }
         if self.peer_sequence > stored_sequence && !self.has_lost_data {
             self.has_lost_data = true;
-            // The peer may have forgotten that vote vector by the next start, so the loss is journaled now.
+            // The peer may have forgotten that vote vector by the next start, so the loss is
+            // journaled now.
             return Notice::RecoveryChanged.into();
         }
         Notices::none()

@@ -1,6 +1,7 @@
 //! Answers a peer's probe.
 //!
-//! A response holds two vote vectors and one lock per instance, so no signer can make it too large to send.
+//! A response holds two vote vectors and one lock per instance, so no signer can make it too large
+//! to send.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -37,9 +38,9 @@ impl Recovery {
     }
 }
 
-/// A node journals its locks at once, but its peers' vote vectors only at a checkpoint, so after a restart
-/// its certificates may show more. A vote vector under the current key is preferred, since the thief of a
-/// former key may have signed any number.
+/// A node journals its locks at once, but its peers' vote vectors only at a checkpoint, so after a
+/// restart its certificates may show more. A vote vector under the current key is preferred, since
+/// the thief of a former key may have signed any number.
 fn find_newest_vote_vector(local: LocalState, signer: NodeId) -> Option<Arc<SignedVoteVector>> {
     let certified = build_cut_certificate(local.lanes, &vec![0; local.lanes.len()]);
     let locks = local

@@ -45,7 +45,8 @@ impl Replica {
             .map(|bytes| JournalRecord::decode(bytes, &env.committee))
             .collect::<Result<Vec<_>, _>>()?;
 
-        // An orphan vote vector binds the node, but is never sent: it may ack batches that no disk holds.
+        // An orphan vote vector binds the node, but is never sent: it may ack batches that no disk
+        // holds.
         let binding =
             (records.iter().rev()).find_map(|record| record.get_own_vote_vector(env.node));
         let mut peers = Peers::new(&env.committee);

@@ -66,7 +66,8 @@ impl Replica {
             && peers_ahead.count() >= self.env.committee.quorum()
     }
 
-    /// A recovery needs a number of group commits, so a tick without a vote vector costs the peer no budget.
+    /// A recovery needs a number of group commits, so a tick without a vote vector costs the peer
+    /// no budget.
     fn update_heartbeats(&mut self) {
         let has_signed = self.signer.sequence() != self.tick_sequence;
         self.tick_sequence = self.signer.sequence();

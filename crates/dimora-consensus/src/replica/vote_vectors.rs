@@ -57,7 +57,8 @@ impl Replica {
         }
     }
 
-    /// Sends this node's last vote vector again in case it was lost or skipped, unless a new one is on its way.
+    /// Sends this node's last vote vector again in case it was lost or skipped, unless a new one is
+    /// on its way.
     pub(super) fn repeat_vote_vector(&mut self) {
         let uptime = self.env.uptime();
         let Self { env, outbox, .. } = self;

@@ -84,8 +84,9 @@ impl VoteVectorInbox {
             || has_quorum_above(Phase::Commit, progress.committed_height)
     }
 
-    /// Checks all waiting vote vectors, and returns those that count. One under a retiring key does not,
-    /// since the key's revocation would invalidate any lock that holds it (`revoked_locks.rs`).
+    /// Checks all waiting vote vectors, and returns those that count. One under a retiring key does
+    /// not, since the key's revocation would invalidate any lock that holds it
+    /// (`revoked_locks.rs`).
     pub fn check_vote_vectors(
         &mut self,
         env: &Environment,

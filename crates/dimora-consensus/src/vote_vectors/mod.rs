@@ -1,5 +1,5 @@
-//! Vote vectors, which carry all of a node's acks and votes: the peers' on their way in, and this node's
-//! on their way out.
+//! Vote vectors, which carry all of a node's acks and votes: the peers' on their way in, and this
+//! node's on their way out.
 
 mod inbox;
 mod recipients;

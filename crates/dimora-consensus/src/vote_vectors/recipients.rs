@@ -1,9 +1,9 @@
 //! Decides which peers get each vote vector of this node.
 //!
 //! The pacing of group commits follows the queue that f+1 links share, so it keeps the typical link just
-//! full, and the queue of the busiest one would grow without limit. A vote vector supersedes the earlier ones.
-//! So while the links are congested, a peer with a longer queue gets fewer vote vectors. A peer that feigns
-//! a queue slows only its own votes.
+//! full, and the queue of the busiest one would grow without limit. A vote vector supersedes the
+//! earlier ones. So while the links are congested, a peer with a longer queue gets fewer vote
+//! vectors. A peer that feigns a queue slows only its own votes.
 
 use std::sync::Arc;
 use std::time::Duration;

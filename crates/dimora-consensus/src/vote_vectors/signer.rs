@@ -14,8 +14,8 @@ use crate::peers::Peers;
 /// Sequence numbers follow the cluster's clock at this rate. No node signs vote vectors that fast.
 const SEQUENCES_PER_MS: u64 = 1 << 10;
 
-/// More vote vectors than a node signs between two checkpoints of a peer. A restarted peer has forgotten
-/// those, and the clock does not pass them if it was ahead at an earlier start.
+/// More vote vectors than a node signs between two checkpoints of a peer. A restarted peer has
+/// forgotten those, and the clock does not pass them if it was ahead at an earlier start.
 const FORGOTTEN_SEQUENCE_COUNT: u64 = 1 << 14;
 
 /// Ahead of the clock, two starts on lost disks can be shown the same number. Each adds the time modulo
@@ -31,7 +31,8 @@ pub struct VoteVectorSigner {
 }
 
 impl VoteVectorSigner {
-    /// `binding` is this node's last vote vector in the journal, and `shown` the last that it may send again.
+    /// `binding` is this node's last vote vector in the journal, and `shown` the last that it may
+    /// send again.
     pub fn new(binding: Option<&VoteVector>, shown: Option<&VoteVector>) -> Self {
         Self {
             sequence: binding.map_or(0, |vote_vector| vote_vector.sequence),
@@ -109,7 +110,8 @@ impl VoteVectorSigner {
         outbox.request_vote_vector();
     }
 
-    /// Continues above a vote vector of this node that a peer has returned, unless it is an earlier one.
+    /// Continues above a vote vector of this node that a peer has returned, unless it is an earlier
+    /// one.
     pub fn handle_returned_vote_vector(
         &mut self,
         env: &Environment,

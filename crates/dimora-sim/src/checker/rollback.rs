@@ -28,7 +28,8 @@ impl UnnoticedLoss {
         }
     }
 
-    /// `message` comes from a correct node. A vote vector under a key that `committee` has revoked shows nothing.
+    /// `message` comes from a correct node. A vote vector under a key that `committee` has revoked
+    /// shows nothing.
     pub fn observe_message(&mut self, message: &PeerMessage, committee: &Committee) {
         if let PeerMessage::ProbeResponse(response) = message
             && let Some(vote_vector) = &response.newest_vote_vector

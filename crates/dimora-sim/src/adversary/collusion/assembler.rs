@@ -39,7 +39,8 @@ impl Assembler {
         (context.random).choose_subset(others, committee.quorum() - self.signers.0.len())
     }
 
-    /// Adds the signers' vote vectors, which hold what `edit` sets, and substitutes for absent `voters`.
+    /// Adds the signers' vote vectors, which hold what `edit` sets, and substitutes for absent
+    /// `voters`.
     fn complete_support(
         &self,
         support: &mut Support,

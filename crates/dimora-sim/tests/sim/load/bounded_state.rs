@@ -130,7 +130,8 @@ fn build_chain(mut tip: Tip, length: usize) -> Vec<Link> {
     (0..length).map(build_link).collect()
 }
 
-/// Returns a certificate of `lane` with a vote vector of every node and the most links that a node accepts.
+/// Returns a certificate of `lane` with a vote vector of every node and the most links that a node
+/// accepts.
 fn build_longest_certificate(simulation: &Simulation, lane: NodeId) -> Arc<CutCertificate> {
     let (committee, links) = (
         simulation.committee(),

@@ -79,7 +79,8 @@ struct LaneRecord {
     written_batches: Vec<Tip>,
 }
 
-/// Records the node's acks and writes in the lane of `OWNER`, and keeps its vote vectors from its peers.
+/// Records the node's acks and writes in the lane of `OWNER`, and keeps its vote vectors from its
+/// peers.
 struct RecordLane(Arc<Mutex<LaneRecord>>);
 
 impl Behavior for RecordLane {

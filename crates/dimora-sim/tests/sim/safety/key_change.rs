@@ -110,8 +110,8 @@ fn vote_vector_under_a_new_key_supersedes_any_sequence_number_of_a_stolen_key() 
     assert!(!driver.offer_vote_vector(sign_vote_vector(9, 4)));
 }
 
-/// The orphan vote vector may have been sent, so the older one could give a recovering peer too low a floor.
-/// The orphan without a new vote is the control.
+/// The orphan vote vector may have been sent, so the older one could give a recovering peer too low
+/// a floor. The orphan without a new vote is the control.
 #[test]
 fn probe_response_shows_no_vote_vector_whose_votes_are_outdated() {
     for voted_view in [View(0), View(1)] {
