@@ -2,52 +2,16 @@
 //!
 //! `cargo run --release -p dimora-ledger --example execution_cost`
 
-use std::convert::Infallible;
 use std::hint::black_box;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dimora_ledger::testing::TestCluster;
-use dimora_ledger::{Ledger, LedgerStore, MAX_PENDING_COUNT, PageRecords, RecordLocation};
+use dimora_ledger::{EmptyStore, Ledger, MAX_PENDING_COUNT};
 use dimora_types::*;
 
 const BLOCK_COUNT: u32 = 100;
 const TIME: Timestamp = Timestamp(1_800_000_000_000);
-
-/// Every id in the workload is new, so an index that keeps nothing answers correctly.
-struct EmptyStore;
-
-impl LedgerStore for EmptyStore {
-    type Error = Infallible;
-
-    fn get_record(
-        &mut self,
-        _: &TransferKey,
-        _: Option<u32>,
-    ) -> Result<Option<TransferRecord>, Infallible> {
-        Ok(None)
-    }
-
-    fn put_record(&mut self, key: TransferKey, record: TransferRecord, _: RecordLocation<'_>) {
-        black_box((key, record));
-    }
-
-    fn get_permanent_record(
-        &mut self,
-        _: &TransferKey,
-        _: Option<u32>,
-    ) -> Result<Option<TransferRecord>, Infallible> {
-        Ok(None)
-    }
-
-    fn put_permanent_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
-
-    fn read_id_page(&mut self, _: u64) -> Result<PageRecords, Infallible> {
-        Ok(Vec::new())
-    }
-
-    fn put_evidence(&mut self, _: View, _: &Evidence) {}
-}
 
 /// Draws a bank with a weight near 1 / rank.
 fn draw_bank(bank_count: u32) -> BankId {

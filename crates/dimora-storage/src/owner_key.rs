@@ -1,12 +1,11 @@
 //! Refuses a key that the directory's own ledger does not list, before a start has written anything.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
-use dimora_ledger::{Ledger, LedgerStore, PageRecords, RecordLocation};
+use dimora_ledger::{EmptyStore, Ledger};
 use dimora_types::{
-    AdminAction, Batch, Block, ClusterFile, Directory, Evidence, NodeId, Operation, RequestList,
-    Signed, SignedRequest, Submitter, TransferKey, TransferRecord, View,
+    AdminAction, Batch, Block, ClusterFile, Directory, NodeId, Operation, RequestList, Signed,
+    SignedRequest, Submitter,
 };
 
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -76,37 +75,4 @@ fn select_operator_requests(mut block: Block) -> Block {
         ));
     }
     block
-}
-
-/// Has no record, and keeps none.
-struct EmptyStore;
-
-impl LedgerStore for EmptyStore {
-    type Error = Infallible;
-
-    fn get_record(
-        &mut self,
-        _: &TransferKey,
-        _: Option<u32>,
-    ) -> Result<Option<TransferRecord>, Infallible> {
-        Ok(None)
-    }
-
-    fn get_permanent_record(
-        &mut self,
-        _: &TransferKey,
-        _: Option<u32>,
-    ) -> Result<Option<TransferRecord>, Infallible> {
-        Ok(None)
-    }
-
-    fn put_permanent_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
-
-    fn read_id_page(&mut self, _: u64) -> Result<PageRecords, Infallible> {
-        Ok(PageRecords::new())
-    }
-
-    fn put_record(&mut self, _: TransferKey, _: TransferRecord, _: RecordLocation<'_>) {}
-
-    fn put_evidence(&mut self, _: View, _: &Evidence) {}
 }

@@ -22,17 +22,21 @@ async fn count_entries_before(client: &Client, time: Timestamp) -> Result<u64, C
     statement.count_entries_before(time).await
 }
 
-/// The peers have pruned the blocks, and have written no checkpoint with the last pages.
-#[tokio::test]
-async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
-    let mut cluster = Cluster::start_with(|_, config, _| {
+async fn start_pruning_cluster() -> Cluster {
+    Cluster::start_with(|_, config, _| {
         config.storage.segment_bytes = 4000;
         config.storage.checkpoint_block_count = 4;
         config.retention = Retention::Prune {
             local_segment_count: 1,
         };
     })
-    .await;
+    .await
+}
+
+/// The peers have pruned the blocks, and have written no checkpoint with the last pages.
+#[tokio::test]
+async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
+    let mut cluster = start_pruning_cluster().await;
     let payer = cluster.create_client(1);
     for index in 0..4 {
         wait_until("the node has pruned", async || {
@@ -79,14 +83,7 @@ async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
 
 #[tokio::test]
 async fn search_by_date_needs_only_the_entries_of_its_period() {
-    let mut cluster = Cluster::start_with(|_, config, _| {
-        config.storage.segment_bytes = 4000;
-        config.storage.checkpoint_block_count = 4;
-        config.retention = Retention::Prune {
-            local_segment_count: 1,
-        };
-    })
-    .await;
+    let mut cluster = start_pruning_cluster().await;
     let [payer, quiet_bank, other_bank] = [1, 2, 3].map(|bank| cluster.create_client(bank));
     let first_time = pay(&payer, 2).await;
     for _ in 1..8 {

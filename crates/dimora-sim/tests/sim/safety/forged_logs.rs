@@ -8,6 +8,7 @@ use dimora_sim::{CrashKind, Simulation, SimulationConfig};
 use dimora_storage::Store;
 use dimora_types::*;
 
+use super::revoked_keys::forge_certified_block;
 use crate::support::*;
 
 const NODE: NodeId = NodeId(3);
@@ -107,22 +108,8 @@ fn send_forged_block(distance: Height) -> Result<Simulation, dimora_sim::Violati
     let proposal = simulation
         .get_identity(last.proposal.signer())
         .sign(content);
-    let header = BlockHeader {
-        height: proposal.height(),
-        time: simulation.wall_time(),
-        chain_hash: proposal.digest(),
-        state_hash: Digest::default(),
-        outcome_root: Digest::default(),
-    };
-    let replies = [NodeId(0), NodeId(1)].map(|node| ReplySignature {
-        node,
-        signature: *simulation.get_identity(node).sign(header).signature(),
-    });
-    let replies = replies.to_vec();
-    let message = PeerMessage::Block {
-        proposal,
-        certificate: Some(Arc::new(BlockCertificate { header, replies })),
-    };
+    let signers = [NodeId(0), NodeId(1)].map(|node| simulation.get_identity(node));
+    let message = forge_certified_block(&simulation, proposal, &signers);
     let from = NodeId(0);
     add_behavior(
         &simulation,

@@ -3,10 +3,35 @@
 use std::sync::Arc;
 
 use dimora_consensus::Input;
+use dimora_sim::adversary::Identity;
 use dimora_sim::{CrashKind, DiskDamage, Fault, Simulation};
 use dimora_types::*;
 
 use crate::support::*;
+
+/// Returns the block of `proposal`, with replies of `signers` to a header that no node has computed.
+pub fn forge_certified_block(
+    simulation: &Simulation,
+    proposal: Arc<SignedProposal>,
+    signers: &[Identity],
+) -> PeerMessage {
+    let header = BlockHeader {
+        height: proposal.height(),
+        time: simulation.wall_time(),
+        chain_hash: proposal.digest(),
+        state_hash: Digest::default(),
+        outcome_root: Digest::default(),
+    };
+    let replies = signers.iter().map(|signer| ReplySignature {
+        node: signer.node,
+        signature: *signer.sign(header).signature(),
+    });
+    let replies = replies.collect();
+    PeerMessage::Block {
+        proposal,
+        certificate: Some(Arc::new(BlockCertificate { header, replies })),
+    }
+}
 
 /// Returns the committee after `node` has got a new key and its first one has been revoked.
 pub fn revoke_key(committee: &Committee, node: NodeId, last_height: Height) -> Arc<Committee> {
@@ -66,27 +91,9 @@ fn node_catches_up_across_a_revocation_and_takes_no_block_from_the_revoked_key()
             time,
             ..block.proposal.content().clone()
         });
-        let header = BlockHeader {
-            height: proposal.height(),
-            time: simulation.wall_time(),
-            chain_hash: proposal.digest(),
-            state_hash: Digest::default(),
-            outcome_root: Digest::default(),
-        };
-        let replies = signers.iter().map(|signer| ReplySignature {
-            node: signer.node,
-            signature: *signer.sign(header).signature(),
-        });
-        let certificate = Some(Arc::new(BlockCertificate {
-            header,
-            replies: replies.collect(),
-        }));
         Input::Message {
             from: revoked,
-            message: PeerMessage::Block {
-                proposal,
-                certificate,
-            },
+            message: forge_certified_block(&simulation, proposal, &signers),
         }
     });
     let inputs = [Input::KeysChanged(committee)].into_iter().chain(forgeries);

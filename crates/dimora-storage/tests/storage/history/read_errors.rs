@@ -110,15 +110,21 @@ fn an_id_run_that_is_unreadable_during_its_checkpoint_is_built_again() {
     assert!(total_damage_count > 0);
 }
 
-#[test]
-fn a_merge_in_an_outage_that_passes_every_probe_loses_no_history() {
-    let script = Script::generate(60, 40, 3600);
-    let disk = write_pruned_disk(&script, 12);
-    let mut store = open_store(&script, &disk).unwrap();
+/// Executes 60 blocks while the history runs are unreadable, and then ends that outage.
+fn merge_history_during_outage(script: &Script) -> (FaultyDisk, Store) {
+    let disk = write_pruned_disk(script, 12);
+    let mut store = open_store(script, &disk).unwrap();
     let names = start_partial_outage(&disk, "history-");
     script.advance_store(&mut store, 60);
     assert!(store.reader.is_history_incomplete(), "no merge has run");
     (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+    (disk, store)
+}
+
+#[test]
+fn a_merge_in_an_outage_that_passes_every_probe_loses_no_history() {
+    let script = Script::generate(60, 40, 3600);
+    let (disk, store) = merge_history_during_outage(&script);
     assert_eq!(count_lost_entries(&script, &store.reader), 0);
     let mut run_names = list_files(&disk, ".run");
     run_names.retain(|name| name.starts_with("history"));
@@ -259,12 +265,7 @@ fn pruned_entries_keep_their_bounds_after_a_read_error() {
 #[test]
 fn a_read_error_in_a_merge_is_reported_until_it_has_passed() {
     let script = Script::generate(60, 40, 3600);
-    let disk = write_pruned_disk(&script, 12);
-    let mut store = open_store(&script, &disk).unwrap();
-    let names = start_partial_outage(&disk, "history-");
-    script.advance_store(&mut store, 60);
-    assert!(store.reader.is_history_incomplete(), "no merge has run");
-    (names.iter()).for_each(|name| disk.fail_reads(name, 0));
+    let (_disk, store) = merge_history_during_outage(&script);
     let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
     assert!(finish_scrub_pass(&mut maintenance));
     assert!(!store.reader.is_history_incomplete());
