@@ -5,19 +5,15 @@ import asyncio
 import gc
 import resource
 import sys
-import traceback
 from collections import Counter
 from pathlib import Path
 
-from .bank import Bank
-from .check_offline import check_documents, check_ledgers
 from .check_testbed import check_testbed_run
 from .checker import check_history, print_summary
-from .faults import FaultInjector
-from .history import Fault, History, Violation
-from .imports import Importer
-from .product import Gateway, Product
-from .workload import Workload
+from .history import Fault, History
+from .network import enter_network_namespace
+from .planting import check_planted_errors
+from .runs import record_and_check
 
 MAX_PRINTED_COUNT_PER_RULE = 3
 
@@ -28,7 +24,9 @@ def parse_options() -> argparse.Namespace:
     local = commands.add_parser("local", help="start a cluster and inject faults")
     local.add_argument("--steps", nargs="+", default=[], help="default: all, shuffled")
     local.add_argument("--node-count", type=int, default=13)
-    local.add_argument("--base-port", type=int, default=7400)
+    local.add_argument(
+        "--testbed-binary", type=Path, default="target/release/dimora-testbed"
+    )
     local.add_argument("--id-window-s", type=int, help="default: 7 days")
     local.add_argument(
         "--file-row-count", type=int, help="also import files of this many rows"
@@ -61,6 +59,8 @@ def parse_options() -> argparse.Namespace:
         metavar=("START_S", "END_S"),
         help="an interval without a quorum, on the recorder's monotonic clock",
     )
+    plant = commands.add_parser("plant", help="plant one error per rule in a history")
+    plant.add_argument("path", type=Path)
     testbed = commands.add_parser("testbed", help="check a testbed run's --history")
     testbed.add_argument("scenario", type=Path)
     testbed.add_argument("path", type=Path)
@@ -70,62 +70,6 @@ def parse_options() -> argparse.Namespace:
     if options.command == "local" and (options.directory / "cluster.toml").exists():
         parser.error(f"{options.directory} already holds a cluster")
     return options
-
-
-async def record_and_check(
-    options: argparse.Namespace, product: Product
-) -> list[Violation]:
-    history, is_local = History(), options.command == "local"
-    ranks = range(options.first_bank, options.first_bank + options.bank_count)
-    gateways = [Gateway(product, f"bank-{rank}") for rank in ranks]
-    banks = [Bank(gateway, history) for gateway in gateways]
-    history.id_window_s = options.id_window_s or history.id_window_s
-    violations: list[Violation] = []
-    try:
-        if is_local:
-            await product.create_cluster(
-                history.id_window_s,
-                *("--nodes", options.node_count, "--base-port", options.base_port),
-                *("--banks", ranks.stop + 1),
-            )
-            await product.run_checked("local", "start", "--dir", product.directory)
-        for gateway in gateways:
-            await asyncio.to_thread(gateway.start)
-        faults = (
-            FaultInjector(product, gateways, history, options.seed).run_steps(
-                options.steps
-            )
-            if is_local
-            else asyncio.sleep(options.duration_s)
-        )
-        workload = Workload(
-            banks,
-            history,
-            options.seed,
-            bool(options.id_window_s),
-            options.postdated_ratio,
-        )
-        if options.file_row_count:
-            parties = (f"bank-{ranks.stop}", f"bank-{ranks.stop + 1}")
-            importer = Importer(product, *parties, options.file_row_count, options.seed)
-            faults = importer.import_files(faults, violations)
-        await workload.run(options.transfers_per_s, faults)
-        receipts = [receipt for bank in banks for receipt in bank.receipts]
-        violations += await check_documents(product, history, receipts, options.seed)
-    except ExceptionGroup as errors:
-        traceback.print_exception(errors)
-        violations.append(Violation("incomplete_run", repr(errors.exceptions)))
-    finally:
-        for gateway in gateways:
-            gateway.kill()
-        if is_local:
-            await product.run_checked("local", "stop", "--dir", product.directory)
-        if options.history:
-            history.save(options.history)
-    if is_local:
-        violations += await check_ledgers(product, history)
-    print_summary(history)
-    return violations + list(check_history(history))
 
 
 def main() -> int:
@@ -142,9 +86,12 @@ def main() -> int:
         violations = list(check_history(history))
     elif options.command == "testbed":
         violations = check_testbed_run(options.scenario, options.path)
+    elif options.command == "plant":
+        violations = list(check_planted_errors(History.load(options.path)))
     else:
-        product = Product(options.binary.resolve(), options.directory.resolve())
-        violations = asyncio.run(record_and_check(options, product))
+        if options.command == "local":
+            enter_network_namespace()
+        violations = asyncio.run(record_and_check(options))
     counts: Counter[str] = Counter()
     for rule, detail in violations:
         counts[rule] += 1

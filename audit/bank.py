@@ -1,32 +1,39 @@
 """A bank's operations through its gateway or the CLI. Every attempt is added to the history."""
 
 import asyncio
-import contextlib
 import itertools
 import time
 from datetime import UTC, datetime
+from typing import NamedTuple
 
+from .gateway import Gateway
 from .history import (
+    UNKNOWN_OUTCOMES,
     Call,
-    Entry,
     History,
     Json,
+    Observation,
     Read,
     Transfer,
     format_amount,
     parse_amount,
-    parse_entry,
 )
-from .product import CONNECTION_ERRORS, Gateway
+from .iso_messages import format_message, parse_status_report
+from .product import RETRY_DELAY_S
 
-RETRY_DELAY_S = 0.5
-PAGE_ENTRY_COUNT = 1000
-FEED_RECONNECT_INTERVAL_S = 7
 CREATION_OFFSETS_MS = itertools.cycle(range(1000))
+UNSENT_HTTP_STATUSES = (429, 503)
+EXIT_CODES = {"settled": 0, "rejected": 1, "unknown": 3, "conflict": 4}
+
+
+class Receipt(NamedTuple):
+    bank: str
+    end_s: float
+    content: Json
 
 
 def encode_transfer(transfer: Transfer, is_linked: bool) -> Json:
-    body = {
+    body: Json = {
         "id": transfer.id,
         "payee": transfer.payee,
         "amount": format_amount(transfer.amount),
@@ -35,6 +42,14 @@ def encode_transfer(transfer: Transfer, is_linked: bool) -> Json:
         "is_two_phase": transfer.is_two_phase,
         "is_linked": is_linked,
     }
+    if transfer.debtor:
+        body["details"] = {"Dbtr": {"Nm": transfer.debtor}}
+    if transfer.remittance_line_count:
+        body["details"]["RmtInf"] = {
+            "Ustrd": ["r" * 140] * transfer.remittance_line_count
+        }
+    if transfer.return_of:
+        body["return_of"] = {"id": transfer.return_of}
     if transfer.expires_at_ms:
         expiry = datetime.fromtimestamp(transfer.expires_at_ms // 1000, UTC)
         body["expires_at"] = expiry.isoformat()
@@ -51,7 +66,7 @@ class Bank:
         self.name = gateway.bank
         self.gateway = gateway
         self.history = history
-        self.receipts: list[Json] = []
+        self.receipts: list[Receipt] = []
 
     def record_call(
         self,
@@ -61,23 +76,26 @@ class Bank:
         response: Json,
         created_at_s: int = 0,
     ) -> Call:
+        """`response["end_s"]` is the time of a response that is recorded late."""
         created_at_s = created_at_s or transfer.created_at_s
         call = Call(
             transfer,
             kind,
             start_s,
-            time.monotonic(),
+            response.get("end_s") or time.monotonic(),
             response.get("status", "unknown"),
             response.get("reason") or response.get("error"),
             response.get("height"),
             response.get("is_duplicate", False),
             time.time() - created_at_s if created_at_s else 0,
+            "status" not in response
+            and response.get("http_status") in UNSENT_HTTP_STATUSES,
         )
         self.history.calls.append(call)
         return call
 
     async def submit_transfers(
-        self, transfers: list[Transfer], has_receipt: bool
+        self, transfers: list[Transfer], has_receipt: bool = False
     ) -> list[Call]:
         """Sends `transfers` as one request until all have an outcome."""
         next_chains = [transfer.chain_index for transfer in transfers[1:]] + [0]
@@ -98,10 +116,38 @@ class Bank:
                 for transfer, report in zip(transfers, reports, strict=True)
             ]
             if "receipt" in response:
-                self.receipts.append(response["receipt"])
+                self.receipts.append(
+                    Receipt(self.name, calls[0].end_s, response["receipt"])
+                )
             if all(call.has_receipt for call in calls):
                 return calls
             await asyncio.sleep(RETRY_DELAY_S)
+
+    async def submit_once(self, transfer: Transfer) -> Call:
+        start_s, body = time.monotonic(), encode_transfer(transfer, False)
+        response = await self.gateway.send_request("/v1/transfers", body)
+        return self.record_call(transfer, "submit", start_s, response)
+
+    async def send_message(self, transfer: Transfer, call_kind: str) -> Call:
+        """Sends one ISO 20022 message until it has an outcome, which names the ledger's id."""
+        document = format_message(transfer, call_kind)
+        attempts: list[tuple[float, Json]] = []
+        while True:
+            start_s = time.monotonic()
+            http_status, body = await self.gateway.send_bytes("/v1/messages", document)
+            if http_status not in (0, 200, *UNSENT_HTTP_STATUSES):
+                raise RuntimeError(f"HTTP {http_status} for {document!r}: {body!r}")
+            report: Json = {"error": f"http_{http_status}", "http_status": http_status}
+            if http_status == 200:
+                report = parse_status_report(body)
+            attempts.append((start_s, report | {"end_s": time.monotonic()}))
+            if report.get("status", "unknown") != "unknown":
+                break
+            if report.get("reason") in UNKNOWN_OUTCOMES:
+                break
+            await asyncio.sleep(RETRY_DELAY_S)
+        transfer = transfer._replace(id=report["id"])
+        return [self.record_call(transfer, call_kind, *it) for it in attempts][-1]
 
     async def submit_with_offset(self, transfer: Transfer, offset_s: int) -> Call:
         """Sends `transfer` until it has a receipt, with `created_at` `offset_s` ahead of the clock."""
@@ -124,11 +170,13 @@ class Bank:
         )
         report = response if isinstance(response, dict) else {"error": response}
         call = self.record_call(transfer, "submit", start_s, report)
-        exit_codes = {"settled": 0, "rejected": 1, "unknown": 3, "conflict": 3}
-        if exit_code != exit_codes[call.status]:
+        if exit_code != EXIT_CODES[call.status]:
             raise RuntimeError(f"`transfer send` exited with {exit_code}: {response}")
 
     async def resolve_transfer(self, transfer: Transfer, decision: str) -> None:
+        if transfer.message_type:
+            await self.send_message(transfer, decision)
+            return
         body = {"payer": transfer.payer, "id": transfer.id, "decision": decision}
         while True:
             start_s = time.monotonic()
@@ -141,6 +189,19 @@ class Bank:
         start_s = time.monotonic()
         response = await self.gateway.send_request(f"/v1/transfers/{transfer.id}")
         self.record_call(transfer, "lookup", start_s, response)
+
+    async def look_up_foreign_transfer(self, transfer: Transfer) -> None:
+        """Asks for another bank's transfer, as its payee or as a third party."""
+        path = f"/v1/transfers/{transfer.id}?payer={transfer.payer}"
+        response = await self.gateway.send_request(path)
+        if response.get("status", "unknown") != "unknown":
+            answer = response["reason"] or response["status"]
+        elif response.get("reason") == "not_found":
+            answer = f"not_found {response['amount']} {response['payee']}"
+        else:
+            return
+        party = "payee" if transfer.payee == self.name else "third_party"
+        self.history.observations.append(Observation(f"{party}_lookup", answer))
 
     async def read_account(self) -> Read:
         while True:
@@ -162,38 +223,3 @@ class Bank:
         )
         self.history.reads.append(read)
         return read
-
-    async def follow_statement(self) -> None:
-        """Extends the statement page by page until cancelled, so pages are read during faults."""
-        entries = self.history.statements.setdefault(self.name, [])
-        after = self.history.opening_reads[self.name].entry_count
-        while True:
-            page = await self.read_page(entries[-1].sequence if entries else after)
-            entries.extend(page)
-            if len(page) < PAGE_ENTRY_COUNT:
-                await asyncio.sleep(1)
-
-    async def read_page(self, after: int) -> list[Entry]:
-        path = f"/v1/accounts/EUR/statement?limit={PAGE_ENTRY_COUNT}&after={after}"
-        while "entries" not in (page := await self.gateway.send_request(path)):
-            await asyncio.sleep(RETRY_DELAY_S)
-        return [parse_entry(row) for row in page["entries"]]
-
-    async def reread_statement(self) -> None:
-        """Reads the whole statement again, now from the disks that have been through the faults."""
-        entries = self.history.reread_statements[self.name] = []
-        after = self.history.opening_reads[self.name].entry_count
-        while page := await self.read_page(entries[-1].sequence if entries else after):
-            entries.extend(page)
-
-    async def follow_feed(self) -> None:
-        """Reads the credit feed until cancelled, and resumes from its cursor periodically."""
-        sequences = self.history.feed_sequences.setdefault(self.name, [])
-        first_cursor = self.history.opening_reads[self.name].entry_count
-        while True:
-            with contextlib.suppress(*CONNECTION_ERRORS):
-                async with asyncio.timeout(FEED_RECONNECT_INTERVAL_S):
-                    cursor = sequences[-1] if sequences else first_cursor
-                    async for sequence in self.gateway.stream_credits(cursor):
-                        sequences.append(sequence)
-            await asyncio.sleep(0.1)

@@ -21,7 +21,7 @@ class Account:
         reserved_ids = set()
         for entry in entries:
             is_debit = entry.direction == "debit"
-            if entry.kind == "transfer":
+            if entry.kind == "transfer" or entry.is_posting:
                 balance += -entry.amount if is_debit else entry.amount
             if is_debit and entry.kind == "reservation":
                 reserved += entry.amount
@@ -70,10 +70,11 @@ def check_double_entry(history: History) -> Iterator[Violation]:
     """Each entry has an equal entry in the counterparty's account, so money is conserved."""
     imbalance: Counter[object] = Counter()
     for bank, entries in history.statements.items():
-        for entry in entries:
+        for entry in (entry for entry in entries if not entry.is_posting):
             is_debit = entry.direction == "debit"
             payee = entry.counterparty if is_debit else bank
-            details = (entry.kind, entry.height, entry.amount, entry.reference)
+            content = (entry.amount, entry.reference, entry.debtor, entry.return_of)
+            details = (entry.kind, entry.height, *content)
             key = get_entry_key(bank, entry)
             imbalance[key, payee, details] += 1 if is_debit else -1
     for movement, count in imbalance.items():
@@ -86,7 +87,9 @@ def check_single_order(history: History) -> Iterator[Violation]:
     sorters: dict[int, graphlib.TopologicalSorter[tuple[Key, str]]]
     sorters = defaultdict(graphlib.TopologicalSorter)
     for bank, entries in history.statements.items():
-        for earlier, later in itertools.pairwise(entries):
+        for earlier, later in itertools.pairwise(
+            it for it in entries if not it.is_posting
+        ):
             if earlier.height == later.height:
                 sorters[later.height].add(
                     (get_entry_key(bank, later), later.kind),

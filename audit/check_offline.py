@@ -5,14 +5,14 @@ import copy
 import json
 import random
 import re
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from typing import Any
 
+from .bank import Receipt
 from .history import History, Json, Violation, parse_amount
 from .product import Product
 
 MAX_RECEIPT_COUNT = 100
-MAX_VIEW_COUNT = 40
 
 
 def list_leaves(value: Any) -> list[tuple[Any, Any]]:
@@ -41,48 +41,86 @@ def alter_leaf(document: Json, generator: random.Random) -> tuple[Json, str]:
 
 async def check_document(
     product: Product, kind: str, document: Json, generator: random.Random
-) -> AsyncIterator[Violation]:
+) -> list[Violation]:
+    """`document` must verify, and three altered copies must not."""
+    violations = []
     path = product.directory / f"audit-{kind}.json"
     path.write_text(json.dumps(document))
     exit_code, output = await product.run_command("verify", kind, path)
     if exit_code != 0:
-        yield Violation(f"invalid_{kind}", str(output))
+        violations.append(Violation(f"invalid_{kind}", str(output)))
     for _ in range(3):
         altered, change = alter_leaf(document, generator)
         path.write_text(json.dumps(altered))
         exit_code, _ = await product.run_command("verify", kind, path)
         if exit_code not in (1, 2):
-            yield Violation(f"altered_{kind}_accepted", f"exit {exit_code}, {change}")
+            violations.append(
+                Violation(f"altered_{kind}_accepted", f"exit {exit_code}, {change}")
+            )
     path.unlink()
+    return violations
 
 
-async def check_documents(
-    product: Product, history: History, receipts: list[Json], seed: int
+async def check_receipt(
+    product: Product, history: History, receipt: Receipt, generator: random.Random
 ) -> list[Violation]:
-    """Checks a sample of `receipts`, and the evidence of the latest replacements."""
-    generator, violations = random.Random(seed), []
+    """A receipt verifies, after a renewal if it needs a revoked key, unless it was rolled back."""
+    path = product.directory / "audit-receipt.json"
+    path.write_text(json.dumps(receipt.content))
+    _, result = await product.run_command("verify", "receipt", path)
+    reason = result.get("reason") if isinstance(result, dict) else None
+    height = receipt.content["certificate"]["header"]["height"]
+    if history.is_rolled_back(height, receipt.end_s):
+        is_refused = reason in ("rolled_back", "revoked_key")
+        return [] if is_refused else [Violation("rolled_back_receipt", str(result))]
+    if reason == "revoked_key":
+        key_path = product.get_key_path(receipt.bank)
+        await product.run_checked("receipt", "renew", path, "--key", key_path)
+    return await check_document(
+        product, "receipt", json.loads(path.read_text()), generator
+    )
+
+
+async def check_receipts(
+    product: Product,
+    history: History,
+    receipts: list[Receipt],
+    generator: random.Random,
+) -> list[Violation]:
+    """Checks a sample of `receipts`."""
     receipts = generator.sample(receipts, min(len(receipts), MAX_RECEIPT_COUNT))
-    documents = [("receipt", receipt) for receipt in receipts]
     reported = {
         (call.transfer.id, call.transfer.amount, call.status, call.reason)
         for call in history.calls
     }
-    for row in (row for receipt in receipts for row in receipt["transfers"]):
-        amount = parse_amount(row["amount"])
-        if (row["id"], amount, row["status"], row["reason"]) not in reported:
-            violations.append(Violation("receipt_differs", str(row)))
-    _, status = await product.run_command("status")
-    views = range(status["view"])[-MAX_VIEW_COUNT:]
+    violations = []
+    for receipt in receipts:
+        violations += await check_receipt(product, history, receipt, generator)
+        for row in receipt.content["transfers"]:
+            amount = parse_amount(row["amount"])
+            if (row["id"], amount, row["status"], row["reason"]) not in reported:
+                violations.append(Violation("receipt_differs", str(row)))
+    print(f"verified {len(receipts)} receipts")
+    return violations
+
+
+async def check_evidence(
+    product: Product, history: History, generator: random.Random
+) -> list[Violation]:
+    """Checks the evidence of each view whose faulty master was replaced."""
+    violations = []
+    views = [
+        fault.first_view
+        for fault in history.faults
+        if fault.is_master_affected and not fault.is_quorum_lost
+    ]
     for view in views:
         exit_code, evidence = await product.run_command("watchdog", "export", view)
         if exit_code == 0:
-            documents.append(("evidence", evidence))
+            violations += await check_document(product, "evidence", evidence, generator)
         else:
             violations.append(Violation("missing_evidence", f"{view}: {evidence}"))
-    for kind, document in documents:
-        async for violation in check_document(product, kind, document, generator):
-            violations.append(violation)
-    print(f"verified {len(receipts)} receipts and the evidence of {len(views)} views")
+    print(f"verified the evidence of {len(views)} views")
     return violations
 
 
@@ -115,4 +153,8 @@ async def check_ledgers(product: Product, history: History) -> list[Violation]:
     }
     heights = {report.get("last_height", 0) for report in reports.values()}
     print(f"verified {len(paths)} ledgers, which end at heights {sorted(heights)}")
-    return list(compare_ledgers(reports, max(read.height for read in history.reads)))
+    return list(
+        compare_ledgers(
+            reports, max(read.height for read in history.closing_reads.values())
+        )
+    )

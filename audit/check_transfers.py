@@ -7,8 +7,10 @@ from dataclasses import dataclass, field
 
 from .check_accounts import Account
 from .history import Call, Entry, History, Key, Transfer, Violation
+from .model import RELEASE_REASONS
 
-RELEASE_REASONS = ("expired", "rejected_by_payee")
+MODEL_REASONS = ("payer_suspended", "original_not_found", "return_too_large")
+"""`check_reports` judges these, since they depend on the order in the stream."""
 
 
 @dataclass
@@ -35,7 +37,7 @@ def group_by_key(history: History) -> dict[Key, KeyHistory]:
         keys[call.transfer.key].calls.append(call)
     for bank, entries in history.statements.items():
         for entry in entries:
-            if entry.direction == "debit":
+            if entry.direction == "debit" and not entry.is_posting:
                 keys[bank, entry.id].entries.append(entry)
     return keys
 
@@ -43,13 +45,14 @@ def group_by_key(history: History) -> dict[Key, KeyHistory]:
 def find_entry_violation(item: KeyHistory, transfer: Transfer) -> str | None:
     kinds = [entry.kind for entry in item.entries]
     two_phase_kinds = (["reservation", "transfer"], ["reservation", "release"])
-    if kinds not in (two_phase_kinds if transfer.is_two_phase else (["transfer"],)):
+    one_phase_kinds = (["transfer" if transfer.amount else "notice"],)
+    if kinds not in (two_phase_kinds if transfer.is_two_phase else one_phase_kinds):
         return "doubled_transfer"
-    details = (transfer.payee, transfer.amount, transfer.reference)
-    if any(
-        (it.counterparty, it.amount, it.reference) != details for it in item.entries
-    ):
-        return "altered_transfer"
+    details = (transfer.amount, transfer.reference, transfer.debtor, transfer.return_of)
+    for entry in item.entries:
+        actual = (entry.amount, entry.reference, entry.debtor, entry.return_of)
+        if (entry.counterparty, actual) != (transfer.payee, details):
+            return "altered_transfer"
     if not transfer.is_two_phase:
         return None
     last, call_kinds = item.entries[-1], {call.kind for call in item.calls}
@@ -57,24 +60,31 @@ def find_entry_violation(item: KeyHistory, transfer: Transfer) -> str | None:
     if last.kind == "transfer":
         is_valid = "accept" in call_kinds and not is_expired
     else:
-        is_valid = "reject" in call_kinds or is_expired
+        is_forbidden = any(call.reason == "payer_suspended" for call in item.calls)
+        is_valid = "reject" in call_kinds or is_expired or is_forbidden
     return None if is_valid else "wrong_resolution"
 
 
 def find_answer_violation(item: KeyHistory, transfer: Transfer) -> str | None:
     answers = item.list_answers()
     heights = {entry.kind: entry.height for entry in item.entries}
+    kinds = {
+        "settled": "transfer" if transfer.amount else "notice",
+        "pending": "reservation",
+    }
+
+    def has_entry(kind: str, call: Call) -> bool:
+        return kind in heights and call.height in (None, heights[kind])
+
     for call in answers:
-        kind = {"settled": "transfer", "pending": "reservation"}.get(call.status)
-        if kind and heights.get(kind) != call.height:
+        if call.status in kinds and not has_entry(kinds[call.status], call):
             return "lost_transfer"
-        is_released = (
-            call.reason in RELEASE_REASONS and heights.get("release") == call.height
-        )
+        is_released = call.reason in RELEASE_REASONS and has_entry("release", call)
         if call.status == "rejected" and heights and not is_released:
             return "rejected_but_executed"
     finals = [call for call in answers if call.status != "pending"]
-    if len({(call.status, call.reason, call.height) for call in finals}) > 1:
+    outcomes = {(call.status, call.reason) for call in finals}
+    if len(outcomes) > 1 or len({call.height for call in finals} - {None}) > 1:
         return "changed_outcome"
     # Concurrent calls can sign identical bytes, and then share one request and one receipt.
     firsts = [
@@ -105,7 +115,9 @@ def is_rejection_justified(
         case "insufficient_funds":
             members = chain[: chain.index(transfer) + 1]
             required = sum(member.amount for member in members)
-            return account.compute_min_available(call.height or 0) < required
+            return (
+                not call.height or account.compute_min_available(call.height) < required
+            )
         case "linked_transfer_failed":
             return len(chain) > 1
         case "rejected_by_payee":
@@ -113,7 +125,7 @@ def is_rejection_justified(
         case "expired":
             times = (entry.time_ms for entry in item.entries[1:])
             return 0 < transfer.expires_at_ms <= min(times, default=math.inf)
-    return False
+    return call.reason in MODEL_REASONS
 
 
 def check_id_window(history: History) -> Iterator[Violation]:
@@ -150,6 +162,10 @@ def check_transfers(
         yield from check_chain([keys[member.key] for member in chain])
 
     for item in keys.values():
+        if item.calls and all(call.is_unsent for call in item.calls):
+            if item.entries:
+                yield Violation("unsent_but_executed", str(item))
+            continue
         executed = item.find_executed()
         if len(executed) != 1:
             rule = "undetected_conflict" if executed else "unanswered_transfer"

@@ -5,22 +5,34 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .check_accounts import Account, check_accounts
+from .check_messages import check_messages
+from .check_observations import check_observations
+from .check_reports import check_reports
+from .check_rollbacks import check_cursor_refusals, discard_rolled_back_answers
+from .check_stream import check_stream
 from .check_timing import check_faults, check_real_time_order, group_refusal_times
 from .check_transfers import check_id_window, check_transfers, group_by_key
 from .history import Fault, History, Violation
 
 
 def check_history(history: History) -> Iterator[Violation]:
+    yield from check_faults(history)
+    yield from check_observations(history)
+    yield from check_cursor_refusals(history)
+    history = discard_rolled_back_answers(history)
     accounts = {
         bank: Account(opening, history.statements[bank])
         for bank, opening in history.opening_reads.items()
     }
     keys = group_by_key(history)
-    yield from check_faults(history)
     yield from check_real_time_order(history, keys)
     yield from check_transfers(keys, accounts)
     yield from check_id_window(history)
     yield from check_accounts(history, accounts)
+    yield from check_messages(history)
+    if history.genesis_balances:
+        yield from check_stream(history, keys)
+        yield from check_reports(history)
 
 
 def print_outage(history: History, outage: Fault) -> None:
@@ -51,6 +63,16 @@ def print_summary(history: History) -> None:
     )
     outcomes = Counter(f"{call.kind} {call.reason or call.status}" for call in calls)
     print(", ".join(f"{name}: {count}" for name, count in sorted(outcomes.items())))
+    types = Counter(call.transfer.message_type or "json" for call in calls)
+    kinds = Counter(row.kind for row in history.outcomes)
+    print(
+        f"calls by format: {dict(types)}\nstream: {dict(kinds)}\n"
+        f"{sum(map(len, history.messages.values()))} feed messages, "
+        f"{len(history.reports)} reports of positions, "
+        f"{len(history.cursor_refusal_times)} cursors refused as rolled back\n"
+        f"observations: {dict(Counter(it.name for it in history.observations))}\n"
+        f"faults: {dict(history.injected_faults)}"
+    )
     for fault in history.faults:
         waits = (
             call.end_s - call.start_s

@@ -6,38 +6,34 @@ The volume reaches what the main load cannot: checkpoints, runs of the id index 
 import asyncio
 import csv
 import random
+import uuid
 from collections.abc import Coroutine
 
 from .check_imports import Import, check_debits, check_imports
 from .history import Violation, format_amount, parse_amount
-from .product import Product
+from .product import UNKNOWN_EXIT_CODE, Product
 
 REFERENCE = "r" * 140
 """The longest one, so that segments fill soon."""
 UNCOVERED_AMOUNT = 10**10
-UNKNOWN_EXIT_CODE = 3
 
 
 class Importer:
-    def __init__(
-        self, product: Product, payer: str, payee: str, row_count: int, seed: int
-    ) -> None:
+    def __init__(self, product: Product, payer: str, payee: str, seed: int) -> None:
         """`payer` must have no other traffic."""
         self.product = product
         self.key_options = ("--key", product.get_key_path(payer))
         self.payee = payee
-        self.row_count = row_count
         self.random = random.Random(seed)
         self.amounts: dict[str, int] = {}
         self.imports: list[Import] = []
+        self.violations: list[Violation] = []
 
-    def create_ids(self) -> list[str]:
+    def create_ids(self, row_count: int) -> list[str]:
         ids = []
-        for _ in range(self.row_count):
-            digits = self.random.randbytes(16).hex()
-            parts = (digits[:8], digits[8:12], digits[12:16], digits[16:20])
-            ids.append("-".join((*parts, digits[20:])))
-            self.amounts[ids[-1]] = int(digits[0], 16) or UNCOVERED_AMOUNT
+        for _ in range(row_count):
+            ids.append(str(uuid.UUID(bytes=self.random.randbytes(16), version=4)))
+            self.amounts[ids[-1]] = int(ids[-1][0], 16) or UNCOVERED_AMOUNT
         return ids
 
     def write_file(self, ids: list[str]) -> None:
@@ -83,7 +79,7 @@ class Importer:
     async def read_account(self) -> tuple[int, int]:
         """Returns the payer's balance and entry count."""
         arguments = ("account", "balance", *self.key_options)
-        (account,) = await self.product.run_checked(*arguments)
+        (account,) = await self.product.run_checked(*arguments, can_retry=True)
         return parse_amount(account["balance"]), account["entry_count"]
 
     async def read_debits(self, after_sequence: int) -> list[tuple[str, int]]:
@@ -102,25 +98,24 @@ class Importer:
             return [(row["id"], -parse_amount(row["amount"])) for row in rows]
 
     async def import_files(
-        self, faults: Coroutine[None, None, None], violations: list[Violation]
+        self, row_count: int, faults: Coroutine[None, None, None]
     ) -> None:
         """Imports until `faults` returns, and then adds what the check finds to `violations`."""
+        self.amounts, self.imports = {}, []
         opening_balance, opening_count = await self.read_account()
         old_ids: list[str] = []
         async with asyncio.TaskGroup() as group:
             fault_task = group.create_task(faults)
             while not fault_task.done():
-                repeats = self.random.sample(
-                    old_ids, min(len(old_ids), self.row_count // 4)
-                )
-                new_ids = await asyncio.to_thread(self.create_ids)
+                repeats = self.random.sample(old_ids, min(len(old_ids), row_count // 4))
+                new_ids = await asyncio.to_thread(self.create_ids, row_count)
                 await self.import_rows(new_ids + repeats)
                 old_ids += new_ids
-        await self.import_rows(self.random.sample(old_ids, self.row_count))
+        await self.import_rows(self.random.sample(old_ids, row_count))
         balance, entry_count = await self.read_account()
         changes = (opening_balance - balance, entry_count - opening_count)
-        violations += check_imports(self.amounts, self.imports, *changes)
+        self.violations += check_imports(self.amounts, self.imports, *changes)
         debits = await self.read_debits(opening_count)
-        violations += check_debits(self.amounts, self.imports, debits)
+        self.violations += check_debits(self.amounts, self.imports, debits)
         exit_codes = [run.exit_code for run in self.imports]
         print(f"imported {len(old_ids)} ids, with exit codes {exit_codes}")

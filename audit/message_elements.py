@@ -25,8 +25,9 @@ from typing import Any
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
+from .gateway import Gateway
 from .message_schema import SINGLE_NAMES, Schema
-from .product import Gateway, Product
+from .product import Product
 
 ORIGINAL_UETR = str(uuid.uuid4())
 MAX_ERROR_COUNT = 5
@@ -211,7 +212,7 @@ def main() -> None:
         sender, receiver = Gateway(product, "bank-1"), Gateway(product, "bank-2")
         for gateway in (sender, receiver):
             cleanup.callback(gateway.kill)
-            gateway.start()
+            asyncio.run(gateway.start())
         is_correct = check_messages(sender, receiver, arguments.schema_directory)
     sys.exit(0 if is_correct else 1)
 

@@ -55,7 +55,9 @@ def build_history() -> History:
             direction = "debit" if is_debit else "credit"
             other = transfer.payee if is_debit else transfer.payer
             details = (transfer.id, other, transfer.amount, balance, "")
-            statement.append(Entry._make((*position, kind, direction, *details)))
+            statement.append(
+                Entry._make((*position, kind, direction, *details, "", ""))
+            )
         history.reread_statements[bank] = list(statement)
     history.reads.append(Read("a", 8, 8.5, 8, 40, 0, 0, 5))
     history.faults.append(Fault("kill_master", 1.9, 7, True, False, 0, 1))
