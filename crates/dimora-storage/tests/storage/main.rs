@@ -6,7 +6,6 @@ mod faults;
 mod faulty_disk;
 mod history;
 mod ids;
-mod known_issues;
 mod log;
 mod script;
 mod snapshot_fetch;

@@ -1,6 +1,5 @@
 //! A node that is new, behind or has lost data catches up, and votes only when that is safe.
 
-mod carried_journal;
 mod catch_up;
 mod diagnosis;
 mod empty_disks;
@@ -12,6 +11,7 @@ mod log_damage;
 mod long_gaps;
 mod lost_certificates;
 mod rejoining;
-mod repairs_in_turn;
+mod restores;
+mod rolling_repairs;
 mod snapshot_joins;
 mod unconfirmed_start;

@@ -10,6 +10,7 @@ use dimora_types::*;
 use crate::backup::creation::{copy_disk, write_backup};
 use crate::directory::identity::{create_owner, open_as};
 use crate::faults::damage::prune_store;
+use crate::faults::device_errors::count_lost_entries;
 use crate::script::{Script, create_options, forge_value, list_files, read_files, sign_as_node};
 
 fn restore_with(
@@ -519,4 +520,22 @@ fn a_forged_entry_beside_pruned_ones_is_never_served() {
         let (restored, _) = restore_disk(&script, &backup, false).unwrap();
         count_served_entries(&script, &script.open_store(&restored).unwrap().reader);
     }
+}
+
+/// A running hash covers 64 entries at once, and nothing proves those that share one with pruned entries.
+#[test]
+#[should_panic(expected = "the restore lacks entries of its own blocks")]
+fn a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks() {
+    let (script, disk) = (Script::generate(30, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    let (restored, _) = restore_disk(&script, &backup, true).unwrap();
+    let count_lost = |disk| count_lost_entries(&script, &script.open_store(disk).unwrap().reader);
+    assert_eq!(count_lost(&disk), 0);
+    assert_eq!(
+        count_lost(&restored),
+        0,
+        "the restore lacks entries of its own blocks"
+    );
 }
