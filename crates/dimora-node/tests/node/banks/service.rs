@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use dimora_transport::VersionRange;
 use dimora_types::{
     Answer, BankId, ClientMessage, NodeQuery, Operation, Refusal, SecretKey, Signature,
     SignedRequest, Submitter, UnsignedRequest,
