@@ -2,6 +2,7 @@
 //!
 //! This module has the sockets, buffers and queries. [`dimora_service`] decides on requests.
 
+mod authorization;
 mod buffers;
 mod disk_queries;
 mod key_change;

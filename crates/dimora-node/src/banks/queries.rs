@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::Input;
 use dimora_storage::Reader;
 use dimora_types::{
-    AccountEntry, AccountTail, Answer, BankId, EntryExtras, EntryKind, EntryPoll, Evidence, Height,
+    AccountEntry, AccountTail, Answer, EntryExtras, EntryKind, EntryPoll, Evidence, Height,
     HistoryRange, LedgerAnswer, MAX_PAGE_EVIDENCE_COUNT, MAX_POLL_ENTRY_COUNT, NodeMessage,
     NodeQuery, PublicKey, Refusal, ReplicaStatus, Reply, SecretKey, Signed, Submitter, View,
     measure_encoded_len,
@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::authorization::Authorization;
 use super::buffers::BufferAccount;
 use super::disk_queries::{DiskReader, DiskResult, read_entry_time, read_first_operations};
 use super::ledger_queries::LedgerQueries;
@@ -213,17 +214,7 @@ impl QuerySession {
     ) -> Result<Option<Answer>, Refusal> {
         let (service, context) = (self.service.clone(), &self.service.context);
         let owner = context.directory.read().identify(&self.key);
-        // An operator reads what any bank may.
-        let authorize = |bank: Option<BankId>| {
-            (context.check_directory_is_current(client_sequence)).map_err(|_| Refusal::NotReady)?;
-            match context.directory.read().identify(&self.key) {
-                None if context.is_registered(&self.key) => Err(Refusal::NotAuthorized),
-                None => Err(Refusal::UnknownKey),
-                Some(Submitter::Operator(_)) => Ok(()),
-                Some(Submitter::Bank(owner)) if Some(owner) == bank => Ok(()),
-                Some(_) => Err(Refusal::NotAuthorized),
-            }
-        };
+        let authorize = |bank| Authorization::new(context, self.key, bank, client_sequence);
         let quota = match context.is_registered(&self.key) {
             true => &self.service.member_queries,
             false => &self.service.anonymous_queries,
@@ -280,61 +271,77 @@ impl QuerySession {
                 })
             }
             NodeQuery::History(range) => {
-                authorize(Some(range.bank))?;
+                let authorization = authorize(Some(range.bank))?;
                 let reads_extras = self.version >= ENTRY_EXTRAS_VERSION;
-                self.spawn_query(id, quota, async move {
-                    let mut entries = service.disk.read_history(&member, range, None).await?;
-                    if !reads_extras {
-                        (entries.iter_mut()).for_each(remove_version_4_fields);
-                    }
-                    service
-                        .context
-                        .check_agreement(entries.last().map_or(0, |entry| entry.height))?;
-                    Ok(Answer::History(entries))
-                })
+                self.spawn_query(
+                    id,
+                    quota,
+                    authorization.guard_read(async move {
+                        let mut entries = service.disk.read_history(&member, range, None).await?;
+                        if !reads_extras {
+                            (entries.iter_mut()).for_each(remove_version_4_fields);
+                        }
+                        service
+                            .context
+                            .check_agreement(entries.last().map_or(0, |entry| entry.height))?;
+                        Ok(Answer::History(entries))
+                    }),
+                )
             }
             NodeQuery::EntryTime {
                 bank,
                 currency,
                 sequence,
             } => {
-                authorize(Some(bank))?;
+                let authorization = authorize(Some(bank))?;
                 let read = move |reader: &Reader| read_entry_time(reader, bank, currency, sequence);
-                self.spawn_query(id, quota, async move {
-                    let (height, time) = service.disk.read(&member, read).await?;
-                    service.context.check_agreement(height)?;
-                    Ok(Answer::EntryTime(time))
-                })
+                self.spawn_query(
+                    id,
+                    quota,
+                    authorization.guard_read(async move {
+                        let (height, time) = service.disk.read(&member, read).await?;
+                        service.context.check_agreement(height)?;
+                        Ok(Answer::EntryTime(time))
+                    }),
+                )
             }
             NodeQuery::FirstOperations {
                 bank,
                 height,
                 request_digest,
             } => {
-                authorize(Some(bank))?;
+                let authorization = authorize(Some(bank))?;
                 context.check_agreement(height)?;
                 let read = move |reader: &Reader| {
                     read_first_operations(reader, bank, height, request_digest)
                 };
-                self.spawn_query(id, quota, async move {
-                    service
-                        .disk
-                        .read(&member, read)
-                        .await
-                        .map(Answer::FirstOperations)
-                })
+                self.spawn_query(
+                    id,
+                    quota,
+                    authorization.guard_read(async move {
+                        service
+                            .disk
+                            .read(&member, read)
+                            .await
+                            .map(Answer::FirstOperations)
+                    }),
+                )
             }
             NodeQuery::Details(request) => {
-                authorize(Some(request.bank))?;
+                let authorization = authorize(Some(request.bank))?;
                 let heights = request.positions.iter().map(|position| position.height);
                 context.check_agreement(heights.max().unwrap_or_default())?;
-                self.spawn_query(id, quota, async move {
-                    let items = service.disk.read_details(&member, request).await;
-                    items.map(Answer::Details)
-                })
+                self.spawn_query(
+                    id,
+                    quota,
+                    authorization.guard_read(async move {
+                        let items = service.disk.read_details(&member, request).await;
+                        items.map(Answer::Details)
+                    }),
+                )
             }
             NodeQuery::NewEntries(poll) => {
-                authorize(Some(poll.bank))?;
+                let authorization = authorize(Some(poll.bank))?;
                 if context.directory.read().get_bank(poll.bank).is_none() {
                     return Err(Refusal::NotAuthorized);
                 }
@@ -342,28 +349,37 @@ impl QuerySession {
                 let slot = (self.poll_slots.clone().try_acquire_owned())
                     .map_err(|_| Refusal::Overloaded)?;
                 let read = async move { service.poll_entries(&member, poll).await };
-                self.spawn_answer(id, self.close_signal.clone(), slot, read);
+                self.spawn_answer(
+                    id,
+                    self.close_signal.clone(),
+                    slot,
+                    authorization.guard_read(read),
+                );
                 Ok(None)
             }
             NodeQuery::Ledger(query) => {
-                authorize(None)?;
+                let authorization = authorize(None)?;
                 let queries = self.ledger_queries.clone();
-                self.spawn_query(id, quota, async move {
-                    let answer = queries.answer_query(&member, query).await?;
-                    // The operator checks the other answers against a certificate or an ordered read.
-                    if let LedgerAnswer::Debits(entries) = &answer {
-                        let height = entries.last().map_or(0, |entry| entry.height);
-                        service.context.check_agreement(height)?;
-                    }
-                    Ok(Answer::Ledger(answer))
-                })
+                self.spawn_query(
+                    id,
+                    quota,
+                    authorization.guard_read(async move {
+                        let answer = queries.answer_query(&member, query).await?;
+                        // The operator checks the other answers against a certificate or an ordered read.
+                        if let LedgerAnswer::Debits(entries) = &answer {
+                            let height = entries.last().map_or(0, |entry| entry.height);
+                            service.context.check_agreement(height)?;
+                        }
+                        Ok(Answer::Ledger(answer))
+                    }),
+                )
             }
             NodeQuery::Stream(query) => {
                 // A revocation is adopted before its block counts as agreed, so the height is read first.
                 let final_height = context.get_agreed_height();
                 match authorize(None) {
                     Err(Refusal::NotAuthorized) if context.auditors.read().contains(&self.key) => {}
-                    result => result?,
+                    result => drop(result?),
                 }
                 let queries = self.stream_queries.clone();
                 self.spawn_query(id, quota, async move {

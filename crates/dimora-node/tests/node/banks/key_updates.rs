@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    AdminAction, BankId, ClientMessage, NodeMessage, Operation, Refusal, SecretKey, SignedRequest,
-    Submitter,
+    AdminAction, Answer, BankId, ClientMessage, EntryPoll, NodeMessage, NodeQuery, Operation,
+    Refusal, SecretKey, SignedRequest, Submitter,
 };
 
 use crate::banks::account_queries::create_history_query;
@@ -141,5 +141,36 @@ async fn missing_updates_arrive_in_order_and_in_small_messages() {
             sequences.extend(updates.iter().map(|it| it.command.sequence));
         }
         assert_eq!(sequences, Vec::from_iter(1..=UPDATE_COUNT));
+    }
+}
+
+#[tokio::test]
+async fn waiting_poll_of_a_replaced_key_gets_no_later_entry() {
+    let cluster = Cluster::start().await;
+    let mut old_connection = cluster.connect(0, get_bank_key(1)).await;
+    let mut payer = cluster.connect(0, get_bank_key(2)).await;
+    let action = AdminAction::SetBankKey {
+        bank: BankId(1),
+        public_key: SecretKey::from_seed([5; 32]).public_key(),
+    };
+    let command = cluster.spec.sign_command(1, action);
+    let operator_key = dimora_ledger::testing::derive_test_key(command.submitter());
+    let mut operator = cluster.connect(0, operator_key).await;
+    let poll = NodeQuery::NewEntries(EntryPoll {
+        bank: BankId(1),
+        known_counts: Vec::new(),
+        max_wait_ms: u32::MAX,
+    });
+    let pay_after_key_change = async {
+        operator.submit(command).await.unwrap();
+        payer.submit(cluster.sign_transfer(2, 1)).await.unwrap();
+    };
+    let (answer, ()) = tokio::join!(old_connection.query(poll), pay_after_key_change);
+    match answer {
+        // The poll has timed out before the key change.
+        Ok(Answer::NewEntries(tails)) => {
+            assert!(tails.iter().all(|tail| tail.entry_count == 0), "{tails:?}")
+        }
+        answer => assert_eq!(answer.unwrap_err(), Refusal::UnknownKey),
     }
 }
