@@ -287,3 +287,19 @@ fn notice_needs_details_and_no_original_and_moves_no_money() {
         assert_eq!(entries[0].extras.return_of, notice.return_of);
     }
 }
+
+#[test]
+fn notice_is_stopped_only_by_a_full_suspension() {
+    let bank = BankId(2);
+    let cases = [
+        (AdminAction::SuspendDebits { bank }, Settled),
+        (AdminAction::SuspendBank { bank }, Rejected(PayerSuspended)),
+    ];
+    for (action, expected) in cases {
+        let mut fixture = Fixture::new();
+        set_key(&mut fixture, 1, 1);
+        fixture.execute_action(action).unwrap();
+        let notice = add_details(&build_return(&fixture, 3, 9, 0), 1, 1, 1);
+        assert_eq!(fixture.send_transfer(2, &notice).status, expected);
+    }
+}

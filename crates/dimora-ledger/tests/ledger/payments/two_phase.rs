@@ -135,6 +135,53 @@ fn a_suspension_turns_an_acceptance_into_a_release() {
 }
 
 #[test]
+fn a_suspension_of_debits_leaves_a_reservation_valid() {
+    let (mut fixture, _) = reserve_transfer();
+    let action = AdminAction::SuspendDebits { bank: BankId(1) };
+    fixture.execute_action(action).unwrap();
+    assert_eq!(resolve_transfer(&mut fixture, 2, Accept).status, Settled);
+    assert_eq!(fixture.get_balances()[..2], [400, 1600]);
+}
+
+#[test]
+fn a_payee_sees_the_rejection_of_a_suspended_payer_only_if_the_suspension_is_public() {
+    let bank = BankId(1);
+    let cases = [
+        (AdminAction::SuspendBank { bank }, Rejected(PayerSuspended)),
+        (
+            AdminAction::SuspendDebits { bank },
+            Unknown(UnknownReason::NotFound),
+        ),
+    ];
+    for (action, expected) in cases {
+        let mut fixture = Fixture::new();
+        fixture.execute_action(action).unwrap();
+        let result = fixture.send_transfer(1, &fixture.build_transfer(1, 2, 600));
+        assert_eq!(result.status, Rejected(PayerSuspended));
+        for is_resumed in [false, true] {
+            if is_resumed {
+                fixture
+                    .execute_action(AdminAction::ResumeBank { bank })
+                    .unwrap();
+                fixture.restart();
+            }
+            assert_eq!(resolve_transfer(&mut fixture, 2, Accept).status, expected);
+            for (reader, expected) in [(1, Rejected(PayerSuspended)), (2, expected)] {
+                let outcome = fixture.execute_query(reader, Query::Transfer(build_key(1, 1)));
+                let Outcome::Transfer(record) = outcome else {
+                    panic!("expected a transfer record, got {outcome:?}");
+                };
+                // A program of release 0.2.0 cannot decode an extension.
+                assert!(record.is_none_or(|record| record.extension.is_empty()));
+                let status =
+                    record.map_or(Unknown(UnknownReason::NotFound), |record| record.status);
+                assert_eq!(status, expected);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_replayed_acceptance_does_not_resolve_a_later_transfer_with_the_same_key() {
     let (mut fixture, transfer) = reserve_transfer();
     let resolution = Resolution {
