@@ -100,7 +100,11 @@ impl Simulation {
         }
     }
 
-    fn submit_request(&mut self, request: Arc<SignedRequest>, only_node: Option<NodeId>) -> Digest {
+    pub(super) fn submit_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        only_node: Option<NodeId>,
+    ) -> Digest {
         let (digest, bank) = (request.digest(), request.submitter().as_bank());
         self.history.trust_signature(&request);
         let entry_node = self.entry_nodes.get(&bank).copied();

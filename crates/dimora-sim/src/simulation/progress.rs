@@ -4,10 +4,11 @@ use std::fmt::Write as _;
 use std::time::Duration;
 
 use dimora_types::{
-    Amount, BankId, Currency, NodeId, Operation, Outcome, Role, Transfer, TransferId,
+    Amount, BankId, Currency, Digest, NodeId, Operation, Outcome, Role, Submitter, Transfer,
+    TransferId,
 };
 
-use super::Simulation;
+use super::{CONDITION_INTERVAL, Simulation};
 use crate::violation::{Property, Violation};
 
 impl Simulation {
@@ -84,12 +85,9 @@ impl Simulation {
         let (now, id) = (self.wall_time(), TransferId(self.random.draw_bytes()));
         let mut transfer = Transfer::new(id, BankId(2), Amount(1), Currency::EUR, now);
         transfer.expires_at = Some(now.saturating_add(timeout));
-        let request = self.submit_operation(BankId(1), &Operation::Transfers(vec![transfer]));
-        self.run_until(timeout, |it| !it.is_pending(&request))?;
-        let requests = self.history.blocks().flat_map(|block| block.requests());
-        let outcome = (requests.zip(self.history.outcomes()))
-            .find_map(|(it, outcome)| (it.digest() == request).then_some(outcome));
-        let reason = match outcome {
+        let operation = Operation::Transfers(vec![transfer]);
+        let request = self.submit_under_current_key(BankId(1), &operation, timeout)?;
+        let reason = match self.find_outcome(&request) {
             Some(Outcome::Transfers(results)) => results[0].status.reason(),
             Some(_) => None,
             None => Some("unanswered"),
@@ -100,6 +98,35 @@ impl Simulation {
             ) => Err(self.describe_stall(format!("a new transfer is {reason}"))),
             _ => Ok(()),
         }
+    }
+
+    /// Submits `operation`, waits for up to `timeout`, and returns the digest of the last request. If the
+    /// nodes refuse a request because the operators have replaced its key, the bank signs it again.
+    fn submit_under_current_key(
+        &mut self,
+        bank: BankId,
+        operation: &Operation,
+        timeout: Duration,
+    ) -> Result<Digest, Violation> {
+        let deadline = self.now + timeout;
+        loop {
+            let signed = self.workload.sign_request(Submitter::Bank(bank), operation);
+            let key = signed.public_key();
+            let request = self.submit_request(signed, None);
+            self.run_until(deadline - self.now, |it| !it.is_pending(&request))?;
+            let directory = self.history.reference().0.directory();
+            let is_key_valid = directory.authenticate(Submitter::Bank(bank), &key).is_ok();
+            if is_key_valid || self.now >= deadline || self.find_outcome(&request).is_some() {
+                return Ok(request);
+            }
+            self.run_for(CONDITION_INTERVAL.min(deadline - self.now))?;
+        }
+    }
+
+    fn find_outcome(&self, request: &Digest) -> Option<&Outcome> {
+        let requests = self.history.blocks().flat_map(|block| block.requests());
+        (requests.zip(self.history.outcomes()))
+            .find_map(|(it, outcome)| (it.digest() == *request).then_some(outcome))
     }
 
     /// Requires that within `timeout` every lane orders a new request, whatever its owner has done before.

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use dimora_sim::{Load, Mix, Simulation, run_seed, run_seed_with};
-use dimora_types::{Operation, Outcome};
+use dimora_ledger::testing::derive_test_key;
+use dimora_sim::{Load, Mix, RealBanks, Simulation, run_seed, run_seed_with};
+use dimora_types::{BankId, Operation, Outcome, Submitter};
 
 use crate::support::{TestResult, build_small_config, from_s};
 
@@ -15,7 +16,8 @@ const FAILED_SEEDS: &[u64] = &[
     38622, 39817, 56621, 66197, 83953, 99284, 100_530, 103_662, 104_209, 107_764, 116_465, 126_261,
     202_574, 204_251, 211_731, 214_100, 221_190, 222_227, 226_817, 231_423, 231_653, 233_621,
     252_416, 252_947, 253_304, 255_140, 257_213, 261_767, 269_361, 272_871, 277_614, 285_381,
-    291_436, 293_641, 295_976, 369_541, 400_565, 602_421, 700_090, 778_251, 793_769, 3_091_925,
+    291_436, 293_641, 295_976, 369_541, 400_565, 602_421, 700_090, 712_741, 778_251, 793_769,
+    3_091_925,
 ];
 
 /// A seed that draws the real client runs with the imitated banks too, whose resends are unlimited.
@@ -125,4 +127,25 @@ fn workload_covers_every_ledger_operation() -> TestResult {
         "the workload never produced {missing:?}"
     );
     Ok(())
+}
+
+/// The workload's operators replace the banks' keys at random times.
+#[test]
+fn payment_check_continues_under_a_new_key_of_its_bank() -> TestResult {
+    let mut config = build_small_config(1, 4);
+    config.real_banks = Some(RealBanks::default());
+    let mut simulation = Simulation::new(config);
+    simulation.start_load(Load {
+        mix: Mix::AllOperations,
+        ..Load::new(150.0)
+    });
+    let bank = Submitter::Bank(BankId(1));
+    let first_key = derive_test_key(bank).public_key();
+    let is_replaced = |it: &Simulation| {
+        let directory = it.history().reference().0.directory();
+        directory.authenticate(bank, &first_key).is_err()
+    };
+    assert!(simulation.run_until(from_s(60), is_replaced)?);
+    // The bank signs with its first key until the operators have their receipt.
+    simulation.check_payment(from_s(10))
 }
