@@ -75,7 +75,7 @@ class Model:
         for action in actions:
             if action.name == "suspend-debits":
                 self.suspended_banks.add(action.bank)
-            elif action.name == "resume-bank":
+            elif action.name == "resume-debits":
                 self.suspended_banks.discard(action.bank)
 
     def start_day(self) -> None:

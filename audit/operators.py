@@ -101,7 +101,7 @@ class Operators:
             await self.execute_batch(actions)
             await asyncio.sleep(1)
             await self.execute_batch(
-                [Action("resume-bank", bank), *self.create_postings()]
+                [Action("resume-debits", bank), *self.create_postings()]
             )
 
     async def run_routine(self, stop: asyncio.Event) -> None:

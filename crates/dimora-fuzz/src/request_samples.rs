@@ -84,6 +84,7 @@ pub fn build_actions() -> Vec<AdminAction> {
                     amount: TEST_BALANCE,
                 },
                 AdminAction::SuspendDebits { bank },
+                AdminAction::ResumeDebits { bank },
             ],
             Digest([7; 32]),
         ))),

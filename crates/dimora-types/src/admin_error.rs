@@ -105,6 +105,11 @@ pub enum AdminError {
     SkippedByEra,
     #[error("at most {max_count} nodes can be barred from leading; run unbar-node first")]
     TooManyBarredNodes { max_count: u8 },
+    #[error(
+        "only the debits of bank {0} are suspended, and every member would see resume-bank; use \
+         `resume-bank --debits-only`, or resume-debits in a batch"
+    )]
+    OnlyDebitsSuspended(BankId),
 }
 
 fn decode_batch_cause(reader: &mut impl io::Read) -> io::Result<Box<AdminError>> {

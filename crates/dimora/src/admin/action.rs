@@ -52,7 +52,13 @@ pub enum ActionOptions {
     },
     /// End a bank's suspension
     #[command(after_help = format_example!("resume-bank --bank bank-1"))]
-    ResumeBank(BankOptions),
+    ResumeBank {
+        #[command(flatten)]
+        bank: BankOptions,
+        /// End a suspension of its debits, without telling the other banks
+        #[arg(long)]
+        debits_only: bool,
+    },
     /// Give a bank a second key, so that it can change to it without downtime
     #[command(after_help = format_example!("add-bank-key --bank bank-1 --public-key new.key.pub"))]
     AddBankKey {
@@ -261,9 +267,13 @@ impl ActionOptions {
                     false => AdminAction::SuspendBank { bank },
                 }
             }
-            Self::ResumeBank(bank) => AdminAction::ResumeBank {
-                bank: bank.find_bank(directory)?,
-            },
+            Self::ResumeBank { bank, debits_only } => {
+                let bank = bank.find_bank(directory)?;
+                match debits_only {
+                    true => AdminAction::ResumeDebits { bank },
+                    false => AdminAction::ResumeBank { bank },
+                }
+            }
             Self::AddBankKey { bank, public_key } => AdminAction::AddBankKey {
                 bank: bank.find_bank(directory)?,
                 public_key,

@@ -14,6 +14,7 @@ pub fn get_action_name(action: &AdminAction) -> &'static str {
         AdminAction::SuspendBank { .. } => "suspend-bank",
         AdminAction::SuspendDebits { .. } => "suspend-debits",
         AdminAction::ResumeBank { .. } => "resume-bank",
+        AdminAction::ResumeDebits { .. } => "resume-debits",
         AdminAction::AddBankKey { .. } => "add-bank-key",
         AdminAction::SetBankKey { .. } => "set-bank-key",
         AdminAction::Fund { .. } | AdminAction::FundWithReference { .. } => "fund",
@@ -132,6 +133,7 @@ fn format_action(action: &AdminAction, format_bank: impl Fn(&BankId) -> String) 
         AdminAction::SuspendDebits { bank } => {
             format!("suspend the debits of {}", format_bank(bank))
         }
+        AdminAction::ResumeDebits { bank } => format!("resume the debits of {}", format_bank(bank)),
         AdminAction::SetCutOff(cut_off) => {
             format!("close each day at {}", describe_cut_off(cut_off))
         }

@@ -108,7 +108,7 @@ fn a_day_holds_exactly_the_blocks_before_its_cut_off() {
     fixture.advance_time(Duration::from_millis(1));
     pay_amount(&mut fixture, 2);
     fixture
-        .execute_action(AdminAction::ResumeBank { bank })
+        .execute_action(AdminAction::ResumeDebits { bank })
         .unwrap();
     fixture.restart();
 
@@ -353,7 +353,14 @@ fn bank_whose_debits_are_suspended_is_paid_and_alone_learns_of_it() {
         let outcome = fixture.execute_query(reader, Query::GetBank(bank));
         assert!(matches!(outcome, Outcome::Bank(Some(bank)) if bank.is_suspended == expected));
     }
-    (fixture.execute_action(AdminAction::ResumeBank { bank })).unwrap();
+    // Every member would get this command as an update of its cluster file.
+    assert_eq!(
+        fixture.execute_action(AdminAction::ResumeBank { bank }),
+        Err(AdminError::OnlyDebitsSuspended(bank))
+    );
+    let resumption = AdminAction::ResumeDebits { bank };
+    assert!(!resumption.changes_directory());
+    fixture.execute_action(resumption).unwrap();
     let result = fixture.send_transfer(2, &fixture.build_transfer(2, 1, 1));
     assert_eq!(result.status, TransferStatus::Settled);
     let unknown = AdminAction::SuspendDebits { bank: BankId(9) };
@@ -361,4 +368,22 @@ fn bank_whose_debits_are_suspended_is_paid_and_alone_learns_of_it() {
         fixture.execute_action(unknown),
         Err(AdminError::UnknownBank(BankId(9)))
     );
+}
+
+#[test]
+fn full_suspension_outlasts_a_resumption_of_debits_and_its_end_lifts_both() {
+    let mut fixture = Fixture::new();
+    let bank = BankId(2);
+    let rejected = TransferStatus::Rejected(RejectReason::PayerSuspended);
+    let steps = [
+        (AdminAction::SuspendBank { bank }, rejected),
+        (AdminAction::ResumeDebits { bank }, rejected),
+        (AdminAction::SuspendDebits { bank }, rejected),
+        (AdminAction::ResumeBank { bank }, TransferStatus::Settled),
+    ];
+    for (id, (action, expected)) in (1..).zip(steps) {
+        fixture.execute_action(action).unwrap();
+        let result = fixture.send_transfer(2, &fixture.build_transfer(id, 1, 1));
+        assert_eq!(result.status, expected, "step {id}");
+    }
 }

@@ -147,22 +147,25 @@ fn a_suspension_of_debits_leaves_a_reservation_valid() {
 fn a_payee_sees_the_rejection_of_a_suspended_payer_only_if_the_suspension_is_public() {
     let bank = BankId(1);
     let cases = [
-        (AdminAction::SuspendBank { bank }, Rejected(PayerSuspended)),
+        (
+            AdminAction::SuspendBank { bank },
+            AdminAction::ResumeBank { bank },
+            Rejected(PayerSuspended),
+        ),
         (
             AdminAction::SuspendDebits { bank },
+            AdminAction::ResumeDebits { bank },
             Unknown(UnknownReason::NotFound),
         ),
     ];
-    for (action, expected) in cases {
+    for (suspension, resumption, expected) in cases {
         let mut fixture = Fixture::new();
-        fixture.execute_action(action).unwrap();
+        fixture.execute_action(suspension).unwrap();
         let result = fixture.send_transfer(1, &fixture.build_transfer(1, 2, 600));
         assert_eq!(result.status, Rejected(PayerSuspended));
         for is_resumed in [false, true] {
             if is_resumed {
-                fixture
-                    .execute_action(AdminAction::ResumeBank { bank })
-                    .unwrap();
+                fixture.execute_action(resumption.clone()).unwrap();
                 fixture.restart();
             }
             assert_eq!(resolve_transfer(&mut fixture, 2, Accept).status, expected);
