@@ -43,6 +43,7 @@ pub fn build_test_status(node: NodeId, ledger_time: Timestamp) -> ReplicaStatus 
         master_primary: NodeId(0),
         block_height: 0,
         agreed_height: 0,
+        are_keys_confirmed: true,
         ledger_time,
         voting_node_count: 4,
         quorum: 3,

@@ -19,6 +19,10 @@ pub struct ReplicaStatus {
     pub block_height: Height,
     /// The highest block that a commit certificate covers. The node signs no header above it.
     pub agreed_height: Height,
+    /// Set while 2f peers confirm that no key has been replaced or revoked since (T2). It is not transmitted.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub are_keys_confirmed: bool,
     pub ledger_time: Timestamp,
     /// The number of nodes, this one included, that are responsive and voting.
     pub voting_node_count: u32,

@@ -80,6 +80,7 @@ impl Replica {
             master_primary: self.agreement.master().primary(),
             block_height: self.execution.replies().executed_height(),
             agreed_height: self.execution.get_signable_height(&self.peers),
+            are_keys_confirmed: self.peers.key_lease().confirms_all_changes(),
             ledger_time: self.execution.ledger_time(),
             voting_node_count: self.peers.count_voting_nodes(&self.env, now.uptime) as u32,
             quorum: self.env.committee.quorum() as u32,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::{Envelope, Input, Recipient};
 use dimora_storage::{SnapshotFetcher, StateServer};
 use dimora_transport::Channel;
-use dimora_types::{PeerMessage, Role, StateResponse, encode};
+use dimora_types::{Height, PeerMessage, Role, encode};
 use tokio_util::sync::CancellationToken;
 
 use super::pacing::{STOP_POLL_INTERVAL, sleep_until_stop};
@@ -39,10 +39,24 @@ pub(super) fn serve_state(
     let requests = &context.repair_inbox.state.requests;
     let find_queue = |peer| Some(&outbound.find_link(peer, Channel::Bulk)?.queue);
     let has_room = |peer| find_queue(peer).is_some_and(|queue| queue.has_room_for_catch_up());
+    // It returns the size of the response.
+    let send_response = |peer, response| {
+        let Some(queue) = find_queue(peer) else {
+            return 0;
+        };
+        let frame = encode(&PeerMessage::StateResponse(Arc::new(filter(response))));
+        let size_bytes = frame.len();
+        queue.push(Arc::new(frame));
+        size_bytes
+    };
     let started_at = Instant::now();
     while !stop_signal.is_cancelled() {
         server.expire_offers(started_at.elapsed());
-        let timeout = if requests.is_empty() {
+        while let Some((peer, response)) = server.take_agreed_response(context.get_agreed_height())
+        {
+            send_response(peer, response);
+        }
+        let timeout = if requests.is_empty() && !server.has_held_response() {
             STOP_POLL_INTERVAL
         } else {
             QUEUE_POLL_INTERVAL
@@ -52,21 +66,21 @@ pub(super) fn serve_state(
         };
         let mut cost_bytes = RESPONSE_OVERHEAD_BYTES;
         match server.serve_request(peer, request, started_at.elapsed()) {
-            Ok(response) => {
-                if let Some((response, queue)) = response.map(&**filter).zip(find_queue(peer)) {
-                    if let StateResponse::Chunks { list, .. } = &response {
-                        cost_bytes += list.chunks.len() * CHUNK_COST_BYTES;
-                    }
-                    let frame = encode(&PeerMessage::StateResponse(Arc::new(response)));
-                    cost_bytes = cost_bytes.max(frame.len());
-                    queue.push(Arc::new(frame));
-                }
-            }
+            Ok(Some(response)) => cost_bytes = cost_bytes.max(send_response(peer, response)),
+            Ok(None) => cost_bytes += server.count_held_chunks(peer) * CHUNK_COST_BYTES,
             Err(error) => tracing::warn!(%error, "cannot read state for a peer"),
         }
         context.catch_up_budget.charge_bytes(cost_bytes);
         sleep_until_stop(context.catch_up_budget.get_delay(), stop_signal);
     }
+}
+
+/// Returns the oldest block that f+1 peers claim to hold, or `None` while the keys are unconfirmed.
+fn find_peer_first_height(context: &Context) -> Option<Height> {
+    let committee = context.cluster.committee();
+    let service = &context.metrics.service;
+    let height = service.find_oldest_peer_height(committee.weak_quorum(), committee.quorum() - 1);
+    height.filter(|_| context.get_status().are_keys_confirmed)
 }
 
 /// Returns once the node stops, or must start again because a snapshot is complete.
@@ -87,6 +101,7 @@ pub(super) fn fetch_snapshot(
         if let Some(report) = inbox.lag_report.lock().take() {
             fetcher.record_lag(report, now);
         }
+        fetcher.set_peer_first_height(find_peer_first_height(context));
         let result = response
             .map_or(Ok(()), |(peer, it)| fetcher.handle_response(peer, &it, now))
             .and_then(|()| fetcher.poll_requests(started_at.elapsed()));

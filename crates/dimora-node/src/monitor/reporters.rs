@@ -60,7 +60,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
                 .or(overdue_update.map(|(sequence, _)| sequence)),
         });
         let peer_count = context.cluster.committee().quorum() - 1;
-        reader.set_oldest_peer_height(service.find_oldest_peer_height(peer_count));
+        reader.set_oldest_peer_height(service.find_oldest_peer_height(1, peer_count));
         let damage_count = reader.get_damage_count();
         if std::mem::replace(&mut reported_damage_count, damage_count) < damage_count {
             context.metrics.outdated_disk_events.inc();

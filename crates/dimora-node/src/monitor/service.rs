@@ -157,14 +157,19 @@ impl ServiceMonitor {
         self.0.lock().execution_lag.is_behind(Instant::now())
     }
 
-    /// Returns the oldest block in any peer's last report, once `peer_count` peers have sent one. A peer
-    /// that is down still counts, since it will return with its blocks.
-    pub(super) fn find_oldest_peer_height(&self, peer_count: usize) -> Option<Height> {
+    /// Returns the oldest block that `holder_count` peers claim in their last reports, once `peer_count` peers
+    /// have sent one. A peer that is down still counts, since it will return with its blocks.
+    pub fn find_oldest_peer_height(
+        &self,
+        holder_count: usize,
+        peer_count: usize,
+    ) -> Option<Height> {
         let reports = &self.0.lock().peer_reports;
-        let heights = reports
-            .values()
-            .map(|(_, report)| report.oldest_block_height);
-        heights.min().filter(|_| reports.len() >= peer_count)
+        let mut heights: Vec<_> = (reports.values())
+            .map(|(_, report)| report.oldest_block_height)
+            .collect();
+        heights.sort_unstable();
+        (heights.get(holder_count - 1).copied()).filter(|_| reports.len() >= peer_count)
     }
 
     pub(super) fn record_outdated_disk(&self) {

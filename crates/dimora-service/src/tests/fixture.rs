@@ -308,6 +308,7 @@ fn create_voting_status() -> ReplicaStatus {
         master_primary: NodeId(0),
         block_height: 0,
         agreed_height: 0,
+        are_keys_confirmed: true,
         ledger_time: LEDGER_TIME,
         voting_node_count: 4,
         quorum: 3,

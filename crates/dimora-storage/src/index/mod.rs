@@ -96,9 +96,15 @@ impl Index {
         })
     }
 
-    /// It covers every merge that [`Self::advance_merges`] has installed.
-    pub fn get_lost_until(&self) -> u64 {
-        self.damage.lock().lost_until
+    /// Returns the greatest `retain_until` of the entries that merges have dropped, or 0. It covers every merge
+    /// that [`Self::advance_merges`] has installed since the last call, and is reset once none is running.
+    pub fn take_lost_until(&self) -> u64 {
+        let is_merging = (self.run_set.runs().iter()).any(|run| self.run_set.is_busy(run));
+        let lost_until = &mut self.damage.lock().lost_until;
+        match is_merging {
+            true => *lost_until,
+            false => std::mem::take(lost_until),
+        }
     }
 
     /// Records whether the run in the file `name` has a read error, and returns true if that has changed.

@@ -80,6 +80,12 @@ impl SnapshotFetcher {
         self.trigger.record_report(report, now);
     }
 
+    /// Takes the oldest block that f+1 peers claim to hold, or `None` unless 2f peers confirm this node's keys
+    /// (T2). The node fetches account entries and evidence only while it has a height.
+    pub fn set_peer_first_height(&mut self, height: Option<Height>) {
+        self.history.set_peer_first_height(height);
+    }
+
     /// Returns true once the next [`crate::Store::open`] installs a snapshot.
     pub fn is_complete(&self) -> bool {
         matches!(self.phase, Phase::Complete)

@@ -1,5 +1,8 @@
 //! Answers the peers' requests for state.
 //!
+//! T1: entries and evidence carry no proof, so they are sent only once agreement covers the blocks that they can
+//! come from. A node that has missed a revocation may have executed an abandoned proposal.
+//!
 //! T4: a peer pins at most one encoded ledger in memory, and all peers together cause at most one read of the
 //! checkpoint per `LOAD_INTERVAL`, and one new checkpoint per `CHECKPOINT_INTERVAL`. The caller limits the bytes.
 
@@ -41,6 +44,8 @@ pub struct StateServer {
     reader: Reader,
     /// The last offer to each peer, and the time of its last use.
     offers: BTreeMap<NodeId, (Arc<LoadedOffer>, Duration)>,
+    /// Each peer's last response with entries or evidence, and the height that agreement must reach.
+    held_responses: BTreeMap<NodeId, (StateResponse, Height)>,
     next_load_at: Duration,
     next_checkpoint_at: Duration,
 }
@@ -50,6 +55,7 @@ impl StateServer {
         Self {
             reader,
             offers: BTreeMap::new(),
+            held_responses: BTreeMap::new(),
             next_load_at: Duration::ZERO,
             next_checkpoint_at: Duration::ZERO,
         }
@@ -60,6 +66,29 @@ impl StateServer {
         (self.offers).retain(|_, (_, used_at)| now < *used_at + OFFER_TIMEOUT);
     }
 
+    pub fn has_held_response(&self) -> bool {
+        !self.held_responses.is_empty()
+    }
+
+    /// Counts the chunks in the response that is held for `peer`.
+    pub fn count_held_chunks(&self, peer: NodeId) -> usize {
+        match self.held_responses.get(&peer) {
+            Some((StateResponse::Chunks { list, .. }, _)) => list.chunks.len(),
+            _ => 0,
+        }
+    }
+
+    /// Returns a response that [`Self::serve_request`] has held, if `agreed_height` covers it.
+    pub fn take_agreed_response(
+        &mut self,
+        agreed_height: Height,
+    ) -> Option<(NodeId, StateResponse)> {
+        let is_agreed = |_: &NodeId, (_, height): &mut (_, Height)| *height <= agreed_height;
+        let (peer, (response, _)) = self.held_responses.extract_if(.., is_agreed).next()?;
+        Some((peer, response))
+    }
+
+    /// A response with entries or evidence is held for [`Self::take_agreed_response`].
     pub fn serve_request(
         &mut self,
         peer: NodeId,
@@ -89,16 +118,23 @@ impl StateServer {
                 range,
                 pages: self.read_pages(&range, now)?,
             }),
-            StateRequest::Chunks(range) => Some(StateResponse::Chunks {
-                range,
-                list: self.reader.state.history.export_chunks(&range)?,
-            }),
+            StateRequest::Chunks(range) => {
+                let list = self.reader.state.history.export_chunks(&range)?;
+                self.hold_response(peer, StateResponse::Chunks { range, list });
+                None
+            }
             StateRequest::Evidence(view) => {
                 let evidence = self.reader.read_evidence(view, 1)?.pop();
                 let evidence = evidence.filter(|it| it.view == view).map(Box::new);
-                Some(StateResponse::Evidence { view, evidence })
+                self.hold_response(peer, StateResponse::Evidence { view, evidence });
+                None
             }
         })
+    }
+
+    fn hold_response(&mut self, peer: NodeId, response: StateResponse) {
+        let last_height = self.reader.get_last_height();
+        self.held_responses.insert(peer, (response, last_height));
     }
 
     /// It opens no file, since the older segments may be in an archive that hangs.

@@ -44,6 +44,15 @@ pub(crate) struct History {
     /// The entries up to this height may have a hole that format 2 has left, because a read error has
     /// interrupted [`Self::check_absent_entries`]. 0 otherwise.
     pub(super) unchecked_height: Height,
+    /// The losses since the start, including those that have not raised `lost_height`.
+    loss_count: u64,
+}
+
+/// It changes with every loss and every pruning.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LossMark {
+    pub max_lost_height: Height,
+    loss_count: u64,
 }
 
 impl History {
@@ -70,6 +79,7 @@ impl History {
             hash_secret: checkpoint.hash_secret,
             lost_height: checkpoint.lost_height,
             unchecked_height: 0,
+            loss_count: 0,
         })
     }
 
@@ -126,6 +136,14 @@ impl History {
     pub fn record_loss(&mut self, height: Height) {
         if height > 0 {
             self.lost_height = self.get_max_lost_height().max(height);
+            self.loss_count += 1;
+        }
+    }
+
+    pub fn get_loss_mark(&self) -> LossMark {
+        LossMark {
+            max_lost_height: self.get_max_lost_height(),
+            loss_count: self.loss_count,
         }
     }
 
@@ -161,7 +179,7 @@ impl History {
     /// A merge's loss is recorded before any checkpoint lists its output.
     pub fn advance_merges(&mut self) -> Result<()> {
         let result = self.index.advance_merges();
-        self.record_loss(self.index.get_lost_until());
+        self.record_loss(self.index.take_lost_until());
         result
     }
 

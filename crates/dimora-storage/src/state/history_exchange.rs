@@ -4,7 +4,7 @@
 
 use dimora_types::{BankId, ChunkList, ChunkRange, Currency, Height};
 
-use super::history::History;
+use super::history::{History, LossMark};
 use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, Chunk, ChunkEntry, decode_chunk};
 use super::history_store::HistoryStore;
 use crate::error::{Result, tolerate_damage};
@@ -52,10 +52,11 @@ impl HistoryStore {
             chunks: Vec::new(),
             max_omitted_height: Height::MAX,
         };
-        let stored_count = {
+        let (stored_count, earlier_lost_height) = {
             let mut history = self.lock_entries();
             history.apply_queue();
-            history.get_entry_count(range.bank, range.currency)
+            let stored_count = history.get_entry_count(range.bank, range.currency);
+            (stored_count, history.get_max_lost_height())
         };
         let (mut entry_count, mut size_bytes) = (range.entry_count, 0);
         while (1..=stored_count).contains(&entry_count)
@@ -71,7 +72,9 @@ impl HistoryStore {
             if chunk.entries.len() < expected_count || chunk.entries.contains(&ChunkEntry::Missing)
             {
                 let last_entry = chunk.entries.get(expected_count - 1);
-                let lost_height = self.lock_entries().get_max_lost_height();
+                // This node's own fetch may have filled the chunk, and lowered the bound, since the read.
+                let lost_height =
+                    earlier_lost_height.max(self.lock_entries().get_max_lost_height());
                 list.max_omitted_height = (last_entry.and_then(ChunkEntry::get_height))
                     .or((lost_height > 0).then_some(lost_height))
                     .unwrap_or(Height::MAX);
@@ -121,10 +124,10 @@ impl HistoryStore {
         Ok(true)
     }
 
-    /// Lowers the bound on the absent entries to `height`, unless a loss has raised it from `checked_height`.
-    pub fn lower_lost_height(&self, checked_height: Height, height: Height) {
+    /// Lowers the bound on the absent entries to `height`, unless entries have been lost since `checked_mark`.
+    pub fn lower_lost_height(&self, checked_mark: LossMark, height: Height) {
         let mut history = self.lock_entries();
-        if history.get_max_lost_height() == checked_height && height < checked_height {
+        if history.get_loss_mark() == checked_mark && height < checked_mark.max_lost_height {
             (history.lost_height, history.unchecked_height) = (height, 0);
         }
     }

@@ -45,6 +45,8 @@ struct Peers<'a> {
     report: LagReport,
     now: Duration,
     served_page_count: usize,
+    /// The peers' last block that a commit certificate covers.
+    agreed_height: Height,
 }
 
 impl<'a> Peers<'a> {
@@ -61,6 +63,7 @@ impl<'a> Peers<'a> {
             },
             now: Duration::ZERO,
             served_page_count: 0,
+            agreed_height: Height::MAX,
         };
         peers.advance(height);
         peers
@@ -77,6 +80,11 @@ impl<'a> Peers<'a> {
         self.report.target_height = height;
     }
 
+    fn serve_request(&mut self, request: StateRequest) -> Option<StateResponse> {
+        let response = self.server.serve_request(NODE, request, self.now).unwrap();
+        response.or_else(|| Some(self.server.take_agreed_response(self.agreed_height)?.1))
+    }
+
     /// Returns true if the snapshot is complete within `duration_s`.
     fn serve_fetcher(
         &mut self,
@@ -89,7 +97,7 @@ impl<'a> Peers<'a> {
             self.now += STEP_DURATION;
             fetcher.record_lag(self.report.clone(), self.now);
             for (peer, request) in fetcher.poll_requests(self.now)? {
-                let response = self.server.serve_request(NODE, request, self.now).unwrap();
+                let response = self.serve_request(request);
                 if let Some(StateResponse::Pages { pages, .. }) = &response {
                     self.served_page_count += pages.0.len();
                 }
@@ -274,6 +282,13 @@ fn join_pruned_peers(peers: &mut Peers, disk: &SimulatedDisk, height: Height) ->
     store
 }
 
+/// The node's keys are confirmed, and f+1 peers claim the first block of `peers`.
+fn create_history_fetcher(peers: &Peers, reader: &Reader) -> SnapshotFetcher {
+    let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, u64::MAX);
+    fetcher.set_peer_first_height(Some(peers.store.reader.get_first_height()));
+    fetcher
+}
+
 /// Counts the entries that a store at `height` lacks of its own blocks, and requires that it has no wrong one.
 fn count_absent_entries(script: &Script, reader: &Reader, height: Height) -> usize {
     let accounts = script.model.entries.iter();
@@ -332,7 +347,7 @@ fn check_history_fetch(script: &Script, evidence_count: usize) {
         let (mut peers, disk) = (Peers::start(script, 40), SimulatedDisk::default());
         let store = join_pruned_peers(&mut peers, &disk, height);
         assert!(count_absent_entries(script, &store.reader, height) > 0);
-        let mut fetcher = SnapshotFetcher::new(store.reader.clone(), NODE, u64::MAX);
+        let mut fetcher = create_history_fetcher(&peers, &store.reader);
         let filter = |peer, response| match peer {
             FIRST_PEER => alter(response),
             _ => Some(response),
@@ -354,6 +369,106 @@ fn check_history_fetch(script: &Script, evidence_count: usize) {
     }
 }
 
+/// T2: the thief of a replaced key and one hostile node send the same forgery.
+#[test]
+fn history_is_not_taken_while_the_keys_are_unconfirmed() {
+    let script = Script::generate_undated(60, 24);
+    // The lease ends before the first request, or between it and the responses.
+    for step_count in [0, 1] {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+        let absent_count = count_absent_entries(&script, &reader, 45);
+        let mut fetcher = create_history_fetcher(&peers, &reader);
+        let requests = (0..step_count).flat_map(|_| fetcher.poll_requests(peers.now).unwrap());
+        let requests: Vec<_> = requests.collect();
+        assert_eq!(requests.len(), 3 * step_count);
+        fetcher.set_peer_first_height(None);
+        for (peer, request) in requests {
+            let response = peers.serve_request(request).unwrap();
+            (fetcher.handle_response(peer, &forge_history(response).unwrap(), peers.now)).unwrap();
+        }
+        (peers.serve_fetcher(&mut fetcher, 30, &|_, it| forge_history(it))).unwrap();
+        assert_eq!(count_absent_entries(&script, &reader, 45), absent_count);
+
+        fetcher.set_peer_first_height(Some(peers.store.reader.get_first_height()));
+        (peers.serve_fetcher(&mut fetcher, 30, &pass_response)).unwrap();
+        assert_eq!(count_absent_entries(&script, &reader, 45), 0);
+    }
+}
+
+/// T1: an unagreed block may be an abandoned proposal, whose entries f hostile nodes would confirm.
+#[test]
+fn history_is_served_only_once_agreement_covers_the_log() {
+    let script = Script::generate_with_upgrade(60, 24, 3600, 61);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    let absent_count = count_absent_entries(&script, &reader, 45);
+    let mut fetcher = create_history_fetcher(&peers, &reader);
+    for (agreed_height, expected_counts) in [(45, (absent_count, 0)), (46, (0, 1))] {
+        peers.agreed_height = agreed_height;
+        (peers.serve_fetcher(&mut fetcher, 90, &pass_response)).unwrap();
+        let evidence_count = reader.read_evidence(View(0), 4).unwrap().len();
+        let absent_count = count_absent_entries(&script, &reader, 45);
+        assert_eq!((absent_count, evidence_count), expected_counts);
+    }
+}
+
+/// The false claim also keeps the node from the last of the older blocks that the correct peers have.
+#[test]
+fn false_claim_of_block_1_does_not_keep_the_history_from_a_node() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    reader.set_oldest_peer_height(Some(1));
+    let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, u64::MAX);
+    for (peer_first_height, is_incomplete) in [(1, true), (2, false)] {
+        fetcher.set_peer_first_height(Some(peer_first_height));
+        (peers.serve_fetcher(&mut fetcher, 30, &pass_response)).unwrap();
+        assert_eq!(reader.is_history_incomplete(), is_incomplete);
+    }
+    assert_eq!(count_absent_entries(&script, &reader, 45), 0);
+}
+
+/// T3: the pass has already visited the account, so the hole would count as pruned.
+#[test]
+fn loss_during_a_fetch_of_the_history_stays_recorded() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let store = join_pruned_peers(&mut peers, &disk, 40);
+    let reader = &store.reader;
+    // The first pass ends beside silent peers, and writes what they have sent of the first account.
+    let mut fetcher = create_history_fetcher(&peers, reader);
+    let first_bank = Cell::new(None);
+    let pass_first_bank = |_, response: StateResponse| {
+        let StateResponse::Chunks { range, .. } = &response else {
+            return Some(response);
+        };
+        first_bank.set(first_bank.get().or(Some(range.bank)));
+        (first_bank.get() == Some(range.bank)).then_some(response)
+    };
+    (peers.serve_fetcher(&mut fetcher, 60, &pass_first_bank)).unwrap();
+    let is_history_run = |name: &String| name.starts_with("history-");
+    let run_name = list_files(&disk, ".run").into_iter().find(is_history_run);
+
+    let mut fetcher = create_history_fetcher(&peers, reader);
+    let poll_requests = |_| fetcher.poll_requests(peers.now).unwrap();
+    let requests = (0..100)
+        .map(poll_requests)
+        .find(|it| !it.is_empty())
+        .unwrap();
+    flip_bit(&disk, &run_name.unwrap(), 100);
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+    assert!(reader.get_damage_count() > 0);
+    for (peer, request) in requests {
+        let response = peers.serve_request(request).unwrap();
+        fetcher.handle_response(peer, &response, peers.now).unwrap();
+    }
+    (peers.serve_fetcher(&mut fetcher, 60, &pass_response)).unwrap();
+    assert!(!reader.is_history_incomplete());
+    assert_eq!(count_absent_entries(&script, reader, 40), 0);
+}
+
 /// T1
 #[test]
 fn history_that_only_one_peer_sends_is_neither_stored_nor_taken_for_pruned() {
@@ -362,7 +477,7 @@ fn history_that_only_one_peer_sends_is_neither_stored_nor_taken_for_pruned() {
         let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
         let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
         let absent_count = count_absent_entries(&script, &reader, 45);
-        let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, u64::MAX);
+        let mut fetcher = create_history_fetcher(&peers, &reader);
         let filter = |peer, response| match peer {
             FIRST_PEER => alter(response),
             LAST_PEER => Some(response),

@@ -45,6 +45,7 @@ fn create_status(view: u64, time_ms: u64, delayed_bank: u32) -> ReplicaStatus {
         quorum: 9,
         recovering_lanes: Default::default(),
         agreed_height: 0,
+        are_keys_confirmed: true,
         certification_baseline_ms: 0,
         certification_delay_ms: 0,
         instances: Vec::new(),

@@ -1,7 +1,8 @@
-//! Fetches the account entries and the evidence that a node lacks, once no peer has block 1 from which it could
+//! Fetches the account entries and the evidence that a node lacks, unless f+1 peers claim block 1, from which it can
 //! derive them.
 //!
-//! Invariant (T1): the node takes only what f+1 peers have sent identically, so one correct node has derived it.
+//! Invariant (T1, T2): the node takes only what f+1 peers have sent identically under confirmed keys. One of them is
+//! correct, and has derived it from agreed blocks or has taken it by the same rule.
 
 mod account_fetch;
 mod responses;
@@ -15,6 +16,7 @@ use responses::Responses;
 use super::Requests;
 use crate::error::Result;
 use crate::reader::Reader;
+use crate::state::LossMark;
 
 /// The delay after a pass. It doubles while passes leave something missing.
 const MIN_PASS_DELAY: Duration = Duration::from_secs(2);
@@ -23,8 +25,15 @@ const MAX_PASS_DELAY: Duration = Duration::from_secs(3600);
 /// The history is written after this many chunks, which bounds its memory.
 const FLUSH_CHUNK_COUNT: usize = 1 << 16;
 
+/// A pass waits no longer for older blocks once none has arrived for this time.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(20);
+
 pub(super) struct HistoryFetcher {
     reader: Reader,
+    /// See [`super::SnapshotFetcher::set_peer_first_height`].
+    peer_first_height: Option<Height>,
+    /// The log's first block, and since when.
+    first_block: (Height, Duration),
     pass: Option<Pass>,
     next_pass_at: Duration,
     pass_delay: Duration,
@@ -38,8 +47,8 @@ struct Pass {
     account: Option<AccountFetch>,
     /// The entries from this block on are needed.
     first_height: Height,
-    /// The history's bound on its absent entries when the pass began.
-    lost_height: Height,
+    /// The history's losses when the pass began.
+    loss_mark: LossMark,
     /// No entry that the visited accounts still lack is in a later block.
     max_absent_height: Height,
     unflushed_count: usize,
@@ -48,11 +57,19 @@ struct Pass {
 impl HistoryFetcher {
     pub fn new(reader: Reader) -> Self {
         Self {
+            peer_first_height: None,
+            first_block: (reader.get_contiguous_first_height(), Duration::ZERO),
             reader,
             pass: None,
             next_pass_at: Duration::ZERO,
             pass_delay: MIN_PASS_DELAY,
         }
+    }
+
+    /// `None` ends the pass, since a response may have come from the thief of a replaced key.
+    pub fn set_peer_first_height(&mut self, height: Option<Height>) {
+        self.peer_first_height = height;
+        self.pass.take_if(|_| height.is_none());
     }
 
     pub fn has_local_work(&self) -> bool {
@@ -68,8 +85,12 @@ impl HistoryFetcher {
         now: Duration,
         requests: &mut Requests,
     ) -> Result<()> {
+        let first_height = self.reader.get_contiguous_first_height();
+        if first_height != self.first_block.0 {
+            self.first_block = (first_height, now);
+        }
         let pass = self.pass.take();
-        let pass = pass.or_else(|| (now >= self.next_pass_at).then(|| self.plan_pass())?);
+        let pass = pass.or_else(|| (now >= self.next_pass_at).then(|| self.plan_pass(now))?);
         let Some(mut pass) = pass else {
             return Ok(());
         };
@@ -82,9 +103,9 @@ impl HistoryFetcher {
             return Ok(());
         }
         let state = &self.reader.state;
-        (state.history).lower_lost_height(pass.lost_height, pass.max_absent_height);
+        (state.history).lower_lost_height(pass.loss_mark, pass.max_absent_height);
         state.write_history_checkpoint()?;
-        let is_complete = self.plan_pass().is_none();
+        let is_complete = self.plan_pass(now).is_none();
         tracing::info!(
             is_complete,
             "fetched account entries and evidence from the peers"
@@ -112,19 +133,20 @@ impl HistoryFetcher {
     }
 
     /// Returns `None` if nothing is missing, if an execution from block 1 can derive it, or while older blocks
-    /// are still to be fetched, whose entries would need another pass.
-    fn plan_pass(&self) -> Option<Pass> {
-        let (reader, state) = (&self.reader, &self.reader.state);
-        let first_height = reader.get_contiguous_first_height();
-        let oldest_peer_height = state.retention.get_oldest_peer_height()?;
-        let needs_blocks = oldest_peer_height.saturating_add(1) < first_height
+    /// arrive, whose entries would need another pass.
+    fn plan_pass(&self, now: Duration) -> Option<Pass> {
+        let state = &self.reader.state;
+        let (first_height, first_block_since) = self.first_block;
+        let peer_first_height = self.peer_first_height?;
+        let awaits_blocks = peer_first_height.saturating_add(1) < first_height
+            && now < first_block_since + BACKFILL_TIMEOUT
             && (state.retention.keeps_history() || state.retention.lacks_unreleased_blocks());
-        if first_height == 1 || oldest_peer_height <= 1 || needs_blocks {
+        if first_height == 1 || peer_first_height <= 1 || awaits_blocks {
             return None;
         }
         let views = state.history.evidence().list_missing_views();
-        let lost_height = state.history.lock_entries().get_max_lost_height();
-        let lacks_entries = lost_height >= first_height;
+        let loss_mark = state.history.lock_entries().get_loss_mark();
+        let lacks_entries = loss_mark.max_lost_height >= first_height;
         (lacks_entries || !views.is_empty()).then(|| Pass {
             views,
             evidence: None,
@@ -134,7 +156,7 @@ impl HistoryFetcher {
             },
             account: None,
             first_height,
-            lost_height,
+            loss_mark,
             max_absent_height: first_height - 1,
             unflushed_count: 0,
         })
