@@ -13,11 +13,12 @@ pub(super) struct Memtable {
 }
 
 impl Memtable {
-    /// Returns an empty memtable that can take as much as this one without growing.
+    /// Returns an empty memtable that can take twice as many bytes as this one without copying them. Unused
+    /// capacity takes no memory.
     pub fn create_successor(&self) -> Self {
         let slots = HashTable::with_capacity(self.slots.len());
         Self {
-            buffer: Vec::with_capacity(self.buffer.len()),
+            buffer: Vec::with_capacity(2 * self.buffer.len()),
             slots,
             retain_until: 0,
         }

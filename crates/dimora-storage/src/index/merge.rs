@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::run::{READ_BUCKET_COUNT, Run};
+use super::run::Run;
 use super::run_output::RunOutput;
 use super::run_set::RunSet;
 use super::shard::Shard;
@@ -164,7 +164,7 @@ impl<'a> Cursor<'a> {
             self.entries.clear();
             self.merged_count = 0;
             let first_index = self.unread_buckets.start;
-            self.unread_buckets.start += READ_BUCKET_COUNT;
+            self.unread_buckets.start += self.run.get_read_bucket_count();
             let result = self.run.read_entries(first_index, &mut self.bytes);
             result.or_else(|error| format.handle_read_error(self.run, error))?;
             let mut start = 0;

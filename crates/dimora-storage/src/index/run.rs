@@ -26,6 +26,9 @@ use crate::record::RecordFile;
 /// The buckets that a sequential reader takes at once.
 pub(super) const READ_BUCKET_COUNT: u64 = 128;
 
+/// It takes fewer if they exceed this size. The history of reservations has buckets of over 100 KiB.
+const MAX_READ_BYTES: u64 = 2 << 20;
+
 /// What a checkpoint stores about a run.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RunDescriptor {
@@ -215,6 +218,12 @@ impl Run {
             .ok_or_else(|| self.file.report_damage(offset))
     }
 
+    /// Returns the number of buckets that a sequential reader takes at once.
+    pub(super) fn get_read_bucket_count(&self) -> u64 {
+        let mean_bytes = self.descriptor.size_bytes / self.descriptor.bucket_count.max(1);
+        (MAX_READ_BYTES / mean_bytes.max(1)).clamp(1, READ_BUCKET_COUNT)
+    }
+
     /// Reads up to [`READ_BUCKET_COUNT`] buckets from `first_index`.
     fn read_buckets(&self, first_index: u64) -> Result<Vec<Bucket>> {
         let count = READ_BUCKET_COUNT.min(self.descriptor.bucket_count - first_index) as usize;
@@ -227,9 +236,10 @@ impl Run {
             .collect()
     }
 
-    /// Appends the entries of up to [`READ_BUCKET_COUNT`] buckets to `entries`, verifying them.
+    /// Appends the entries of up to [`Self::get_read_bucket_count`] buckets to `entries`, verifying them.
     pub(super) fn read_entries(&self, first_index: u64, entries: &mut Vec<u8>) -> Result<()> {
         let mut buckets = self.read_buckets(first_index)?;
+        buckets.truncate(self.get_read_bucket_count() as usize);
         buckets.retain(|bucket| bucket.data_length > 0);
         let Some(first_offset) = buckets.first().map(|bucket| bucket.data_offset) else {
             return Ok(());
@@ -260,7 +270,7 @@ impl Run {
 
     pub fn verify_buckets(&self, indexes: Range<u64>) -> Result<()> {
         let mut entries = Vec::new();
-        for index in indexes.step_by(READ_BUCKET_COUNT as usize) {
+        for index in indexes.step_by(self.get_read_bucket_count() as usize) {
             entries.clear();
             self.read_entries(index, &mut entries)?;
         }

@@ -54,6 +54,7 @@ struct FileState {
     cached_offsets: BTreeSet<u64>,
     unreadable_sectors: BTreeSet<u64>,
     failing_read_count: usize,
+    max_read_bytes: usize,
 }
 
 struct FaultyFile {
@@ -146,6 +147,12 @@ impl FaultyDisk {
 
     pub fn get_read_bytes(&self) -> usize {
         self.state.lock().read_bytes
+    }
+
+    /// Returns the length of the largest read of the file `name`.
+    pub fn get_max_read_bytes(&self, name: &str) -> usize {
+        let file = self.state.lock().files[name].clone();
+        file.lock().max_read_bytes
     }
 
     pub fn get_prefetch_count(&self) -> usize {
@@ -273,6 +280,7 @@ impl DiskFile for FaultyFile {
         if is_failing || state.unreadable_sectors.range(sectors).next().is_some() {
             return Err(io::Error::from_raw_os_error(EIO));
         }
+        state.max_read_bytes = state.max_read_bytes.max(buffer.len());
         self.disk.lock().read_bytes += buffer.len();
         self.inner.read_at(offset, buffer)
     }

@@ -1,5 +1,6 @@
 //! The accounts' entries, and their rebuild after a loss.
 
+mod large_chunks;
 pub mod losses;
 pub mod migration;
 mod pruned_rebuild;
