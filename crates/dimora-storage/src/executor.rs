@@ -29,9 +29,9 @@ const REOPEN_DELAY_FACTOR: u32 = 10;
 /// have passed, which bounds the memory when the disk is slow.
 const MAX_OVERDUE_FACTOR: u64 = 4;
 
-/// A checkpoint rewrites all pending transfers, so this many of them add an interval. It then writes
-/// no more bytes per operation than the log does.
-const INTERVAL_PENDING_COUNT: usize = 200_000;
+/// While pending transfers lengthen the interval, the results are written this often per base interval. The end of a
+/// reservation has entries that are 15 times as large as an ordinary transfer's.
+const INTERVAL_FLUSH_COUNT: u64 = 2;
 
 pub struct Executor {
     state: State,
@@ -49,9 +49,9 @@ pub struct Executor {
     checkpoint_height: Height,
     transfers_since_checkpoint: u64,
     running_checkpoint: Option<JobHandle<FlushedLogs>>,
-    /// The value of `transfers_since_checkpoint` when the history and the outcomes were last written.
+    /// The value of `transfers_since_checkpoint` at the last flush between two checkpoints.
     flushed_transfer_count: u64,
-    running_flush: Option<JobHandle<()>>,
+    running_flush: Option<JobHandle<FlushedLogs>>,
     checkpoint_worker: Worker,
     has_failed: bool,
 }
@@ -310,7 +310,7 @@ impl Executor {
         {
             // A handle yields its result once, so it must be gone before an error is handled.
             self.running_checkpoint = None;
-            self.state.finish_checkpoint(result?);
+            self.state.finish_flush(result?);
         }
         self.state.maintain_indexes()?;
         let is_requested = self.reopen_at.is_none()
@@ -326,26 +326,31 @@ impl Executor {
         self.flush_results()
     }
 
-    /// Writes the history and the outcomes once per base interval, so that their memory does not grow with
-    /// the longer intervals of many pending transfers. Both may be ahead of the checkpoint.
+    /// Writes the history, the outcomes and the id logs' pages between checkpoints, so that their memory does not
+    /// grow with the longer intervals of many pending transfers. All may be ahead of the checkpoint.
     fn flush_results(&mut self) -> Result<()> {
         if let Some(handle) = &self.running_flush
             && let Some(result) = handle.poll_result().transpose()
         {
             self.running_flush = None;
-            result?;
+            self.state.finish_flush(result?);
         }
         let new_count =
             (self.transfers_since_checkpoint).saturating_sub(self.flushed_transfer_count);
-        if new_count >= self.source.options.checkpoint_transfer_count.max(1)
+        let flush_interval = self.source.options.checkpoint_transfer_count / INTERVAL_FLUSH_COUNT;
+        if new_count >= flush_interval.max(1)
+            && self.get_interval_factor() > 1
             && self.running_checkpoint.is_none()
             && self.running_flush.is_none()
         {
             self.flushed_transfer_count = self.transfers_since_checkpoint;
             let (shared, outcomes) = (self.state.shared.clone(), self.outcomes.clone());
+            let pages = self.state.ids.start_page_flush(&self.state.ledger);
+            let directory = self.source.directory.clone();
             self.running_flush = Some(self.checkpoint_worker.submit(move || {
                 outcomes.map_or(Ok(()), |outcomes| outcomes.save_records())?;
-                shared.write_history_checkpoint()
+                shared.write_history_checkpoint()?;
+                pages.write_files(&directory)
             }));
         }
         Ok(())
@@ -353,14 +358,22 @@ impl Executor {
 
     fn wait_for_flush(&mut self) -> Result<()> {
         self.flushed_transfer_count = 0;
-        (self.running_flush.take()).map_or(Ok(()), |handle| handle.wait_for_result())
+        if let Some(handle) = self.running_flush.take() {
+            self.state.finish_flush(handle.wait_for_result()?);
+        }
+        Ok(())
+    }
+
+    /// Returns the factor by which the pending transfers lengthen the interval between checkpoints.
+    fn get_interval_factor(&self) -> u64 {
+        let pending_count = self.ledger().count_pending_transfers() as u64;
+        1 + pending_count / self.source.options.checkpoint_pending_count.max(1)
     }
 
     /// Returns the number of whole intervals since the last checkpoint began.
     fn count_checkpoint_intervals(&self) -> u64 {
         let (options, ledger) = (&self.source.options, self.ledger());
-        let size_factor = 1 + (ledger.count_pending_transfers() / INTERVAL_PENDING_COUNT) as u64;
-        let transfer_count = self.transfers_since_checkpoint / size_factor;
+        let transfer_count = self.transfers_since_checkpoint / self.get_interval_factor();
         let block_count = ledger.height() - self.checkpoint_height;
         (transfer_count / options.checkpoint_transfer_count.max(1))
             .max(block_count / options.checkpoint_block_count.max(1))
@@ -389,7 +402,7 @@ impl Executor {
             let flushed = handle
                 .wait_for_result()
                 .inspect_err(|_| self.has_failed = true)?;
-            self.state.finish_checkpoint(flushed);
+            self.state.finish_flush(flushed);
         }
         Ok(())
     }

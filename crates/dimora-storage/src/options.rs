@@ -19,6 +19,9 @@ pub struct StoreOptions {
     /// A checkpoint is due after this many transfers or resolutions. Any other request counts as
     /// one. It bounds the memtables and the replay after a crash.
     pub checkpoint_transfer_count: u64,
+    /// A checkpoint rewrites all pending transfers, so this many of them add an interval of
+    /// `checkpoint_transfer_count`. It then writes no more bytes per operation than the log does.
+    pub checkpoint_pending_count: u64,
     /// A checkpoint is also due after this many blocks.
     pub checkpoint_block_count: u64,
     /// The id index writes a run at the first checkpoint after this many records. Until then they
@@ -59,6 +62,7 @@ impl Default for StoreOptions {
             uses_threads: true,
             segment_bytes: 128 << 20,
             checkpoint_transfer_count: 400_000,
+            checkpoint_pending_count: 200_000,
             checkpoint_block_count: 16_384,
             // With the checkpoint interval that crosses it, this fits a table of 2^21 slots.
             id_memtable_record_count: 1_100_000,

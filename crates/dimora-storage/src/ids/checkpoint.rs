@@ -129,6 +129,11 @@ impl IdIndex {
         flush
     }
 
+    /// Like [`Self::start_flush`], for the pages alone.
+    pub fn start_page_flush(&mut self, id_log: &IdLog) -> PageFlush {
+        self.pages.start_flush(id_log)
+    }
+
     pub fn finish_flush(&mut self, flushed: FlushedIds) {
         self.pages.finish_flush(flushed.files);
         let Some(flushed) = flushed.memtable else {
@@ -153,6 +158,13 @@ impl IdIndex {
     fn is_memtable_due(&self, page_number: u64) -> bool {
         self.active.record_count >= self.memtable_record_count
             || !self.active.hashed.can_address_page(page_number)
+    }
+}
+
+impl FlushedIds {
+    pub fn from_pages(files: Vec<PageFile>) -> Self {
+        let memtable = None;
+        Self { files, memtable }
     }
 }
 
@@ -191,7 +203,7 @@ impl IdFlush {
     /// The checkpoint must be durable.
     pub fn remove_obsolete_files(&self) -> Result<()> {
         remove_runs(&self.directory, &self.obsolete_numbers)?;
-        let mut names = self.pages.list_expired_names();
-        names.try_for_each(|name| self.directory.remove_file(name))
+        let mut files = self.pages.list_expired_files();
+        files.try_for_each(|it| self.directory.remove_file(&it.file.name))
     }
 }

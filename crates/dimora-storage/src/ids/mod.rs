@@ -42,6 +42,7 @@ use memtable::Memtable;
 use merge::{IdEntryFormat, SweepPolicy, is_recent};
 pub(crate) use open::get_id_log;
 pub(crate) use page_file::{PageFile, PageFileId, PagePosition};
+pub(crate) use page_store::PageFlush;
 use page_store::PageStore;
 pub(crate) use prepared::{IdProber, ProbedKeys};
 use prepared::{Probe, ProbeResult, ProberState};

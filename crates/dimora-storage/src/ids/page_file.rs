@@ -1,6 +1,6 @@
 //! The file of one generation of the id log or of the permanent log: one record per page, all of the same length.
 //!
-//! Pages are appended at checkpoints, and the checkpoint's ledger says how many count. Replay
+//! Pages are appended at checkpoints or before, and the checkpoint's ledger says how many count. Replay
 //! writes the same bytes again, so whatever a crash leaves behind them is harmless.
 
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! The pages of one log: in files up to the last checkpoint, and in memory from there.
+//! The pages of one log: in files up to the last flush, and in memory from there.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ pub(super) struct PageStore {
     /// The files before the last checkpoint. Closing a removed file frees its blocks, which is slow, so
     /// the next checkpoint's thread drops them.
     previous_files: Arc<[PageFile]>,
-    /// The pages that a checkpoint is writing.
+    /// The pages that a flush is writing.
     frozen: Option<Arc<PageBuffer>>,
     active: PageBuffer,
     /// The allocation of the last frozen buffer. A new one would cost a page fault per page.
@@ -40,8 +40,8 @@ pub(super) struct PageStore {
     searched_page_number: Option<u64>,
 }
 
-/// Brings the files up to a checkpoint's ledger.
-pub(super) struct PageFlush {
+/// Brings the files up to a ledger.
+pub(crate) struct PageFlush {
     log: IdLogKind,
     files: Arc<[PageFile]>,
     _previous_files: Arc<[PageFile]>,
@@ -245,14 +245,19 @@ impl PageFlush {
         self.generations.iter().map(write_file).collect()
     }
 
-    /// Returns the names of the files that have expired since the previous checkpoint.
-    pub fn list_expired_names(&self) -> impl Iterator<Item = &str> {
+    /// Like [`Self::write_files`], between two checkpoints. It returns the expired files too, since the last
+    /// checkpoint needs them and the next one removes them.
+    pub fn write_files_early(&self, directory: &DataDirectory) -> Result<Vec<PageFile>> {
+        let mut files = self.write_files(directory)?;
+        files.extend(self.list_expired_files().cloned());
+        files.sort_by_key(PageFile::id);
+        Ok(files)
+    }
+
+    /// Returns the files that have expired since the previous checkpoint.
+    pub fn list_expired_files(&self) -> impl Iterator<Item = &PageFile> {
         let is_listed = |start| self.generations.iter().any(|it| it.pages.start == start);
-        let expired = self
-            .files
-            .iter()
-            .filter(move |it| !is_listed(it.pages.start));
-        expired.map(|it| it.file.name.as_str())
+        (self.files.iter()).filter(move |it| !is_listed(it.pages.start))
     }
 }
 

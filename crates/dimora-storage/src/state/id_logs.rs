@@ -4,8 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_ledger::Ledger;
 use dimora_types::IdLogKind;
 
+use crate::directory::DataDirectory;
 use crate::error::Result;
-use crate::ids::{FlushedIds, IdCheckpoint, IdFlush, IdIndex, IdProber, PageFile, get_id_log};
+use crate::ids::{
+    FlushedIds, IdCheckpoint, IdFlush, IdIndex, IdProber, PageFile, PageFlush, get_id_log,
+};
 use crate::index::IndexContext;
 use crate::options::StoreOptions;
 
@@ -103,19 +106,37 @@ impl PerLog<IdIndex> {
         }
     }
 
+    /// Like [`Self::start_flush`], for the pages alone.
+    pub fn start_page_flush(&mut self, ledger: &Ledger) -> PerLog<PageFlush> {
+        let mut start_flush = |log| self.get_mut(log).start_page_flush(get_id_log(ledger, log));
+        PerLog {
+            window: start_flush(IdLogKind::Window),
+            permanent: start_flush(IdLogKind::Permanent),
+        }
+    }
+
     pub fn finish_flush(&mut self, flushed: FlushedLogs) {
         self.window.finish_flush(flushed.window);
         self.permanent.finish_flush(flushed.permanent);
     }
 }
 
-/// What a checkpoint has written, for the indexes to take over.
+/// What a flush has written, for the indexes to take over.
 pub(crate) type FlushedLogs = PerLog<FlushedIds>;
 
 impl FlushedLogs {
     /// Returns the files by ascending id.
     pub fn list_page_files(&self) -> Vec<PageFile> {
         self.iter().flat_map(|it| &it.files).cloned().collect()
+    }
+}
+
+impl PerLog<PageFlush> {
+    pub fn write_files(self, directory: &DataDirectory) -> Result<FlushedLogs> {
+        Ok(PerLog {
+            window: FlushedIds::from_pages(self.window.write_files_early(directory)?),
+            permanent: FlushedIds::from_pages(self.permanent.write_files_early(directory)?),
+        })
     }
 }
 

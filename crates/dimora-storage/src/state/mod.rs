@@ -185,7 +185,7 @@ impl State {
         }
     }
 
-    pub fn finish_checkpoint(&mut self, flushed: FlushedLogs) {
+    pub fn finish_flush(&mut self, flushed: FlushedLogs) {
         self.ids.finish_flush(flushed);
         // A merge may be due now.
         (self.new_entry_count).store(DUE_HISTORY_ENTRY_COUNT, Ordering::Relaxed);

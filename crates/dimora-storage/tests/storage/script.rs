@@ -16,6 +16,8 @@ pub struct Script {
     /// Step `i` commits block `i + 1`.
     pub steps: Vec<Step>,
     pub model: MemoryStore,
+    /// Those of [`Self::open_store`].
+    pub options: StoreOptions,
 }
 
 pub struct Step {
@@ -137,6 +139,7 @@ impl Script {
             cluster,
             steps,
             model,
+            options: create_options(),
         }
     }
 
@@ -167,7 +170,11 @@ impl Script {
     }
 
     pub fn open_store(&self, disk: &SimulatedDisk) -> Result<Store, StorageError> {
-        Store::open(Arc::new(disk.clone()), &self.cluster.file, create_options())
+        Store::open(
+            Arc::new(disk.clone()),
+            &self.cluster.file,
+            self.options.clone(),
+        )
     }
 
     /// Holds block `height`, the next block's batch, the previous block's certificate and one

@@ -75,6 +75,27 @@ fn every_crash_point_keeps_the_permanent_log() {
     check_every_crash_point(&script);
 }
 
+/// Generations expire between two checkpoints, while the earlier one still lists their files.
+#[test]
+fn every_crash_point_is_safe_while_pages_are_written_between_checkpoints() {
+    let mut script = Script::generate_undated(32, 2);
+    script.options.id_memtable_record_count = 10_000;
+    script.options.checkpoint_transfer_count = 16;
+    script.options.segment_bytes = 1 << 20;
+    let list_page_files = |script: &Script, height| {
+        let disk = SimulatedDisk::default();
+        let mut store = script.open_store(&disk).unwrap();
+        script.advance_store(&mut store, height);
+        store.executor.write_checkpoint().unwrap();
+        list_files(&disk, ".pages")
+    };
+    let [earlier_names, expected_names] = [12, 32].map(|height| list_page_files(&script, height));
+    assert!(earlier_names.iter().any(|it| !expected_names.contains(it)));
+    script.options.checkpoint_pending_count = 1;
+    assert_eq!(list_page_files(&script, 32), expected_names);
+    check_every_crash_point(&script);
+}
+
 fn check_every_crash_point(script: &Script) {
     for operation_count in 0.. {
         let disk = SimulatedDisk::default();

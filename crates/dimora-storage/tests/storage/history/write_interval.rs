@@ -1,4 +1,4 @@
-//! Many pending transfers lengthen the interval between checkpoints, and not that of the history.
+//! Many pending transfers lengthen the interval between checkpoints, and not that of the history or the id log.
 
 use std::sync::Arc;
 
@@ -7,12 +7,12 @@ use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::*;
 
-use crate::script::read_file;
+use crate::script::{list_files, read_file};
 
 const BLOCK_TRANSFER_COUNT: u64 = 8000;
 
 #[test]
-fn history_is_written_between_checkpoints_and_survives_a_power_loss() {
+fn history_and_id_log_are_written_between_checkpoints_and_survive_a_power_loss() {
     let (cluster, disk) = (TestCluster::new(4, 2), SimulatedDisk::default());
     let options = StoreOptions {
         uses_threads: false,
@@ -23,7 +23,10 @@ fn history_is_written_between_checkpoints_and_survives_a_power_loss() {
         || Store::open(Arc::new(disk.clone()), &cluster.file, options.clone()).unwrap();
     let (mut store, time) = (open_store(), Timestamp(1_800_000_000_000));
     let (mut parent, mut earlier_files) = (None::<Arc<Block>>, None);
-    let read_files = || ["checkpoint", "history"].map(|name| read_file(&disk, name));
+    let read_files = || {
+        let page_name = list_files(&disk, ".pages").remove(0);
+        ["checkpoint", "history", &page_name].map(|name| read_file(&disk, name))
+    };
     // The first checkpoint follows block 13. From block 25 on, 200,000 transfers are pending.
     for height in 1..=27 {
         let reserve = |index: u64| Transfer {
@@ -51,8 +54,9 @@ fn history_is_written_between_checkpoints_and_survives_a_power_loss() {
             earlier_files = Some(read_files());
         }
     }
-    let ([earlier_checkpoint, earlier_history], [checkpoint, history]) =
-        (earlier_files.unwrap(), read_files());
+    let [earlier_checkpoint, earlier_history, earlier_pages] = earlier_files.unwrap();
+    let [checkpoint, history, pages] = read_files();
+    assert!(pages.len() > earlier_pages.len() * 3 / 2);
     assert!(checkpoint == earlier_checkpoint && history != earlier_history);
 
     let state_hash = store.executor.ledger().state_hash();
