@@ -59,7 +59,7 @@ A straight line through the first and the last row gives 92 s for 100 million tr
 ledger, with 12.5 GB per node, and then hung: the script ended the load generator with SIGTERM, which its audit ignores.
 
 The reads from the nodes do not grow with the ledger. Those with `--data` do: both copy and index the id log, and `transfers` executes every block.
-For one bank it could check the stored history against that account's running hash instead, which is not built.
+For one bank it now starts at the checkpoint, and checks that bank's stored entries against its running hash. It still executes every block if the hash does not prove them all, or if the bank has over a sixteenth of all entries.
 
 ## A bare sequence number
 

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use dimora_types::{BlockCertificate, ClusterFile, Height};
+use dimora_ledger::Ledger;
+use dimora_types::{BankId, BlockCertificate, ClusterFile, Height};
 
 use crate::backup::{CheckedExecution, check_completeness};
 use crate::directory::DataDirectory;
@@ -21,13 +22,18 @@ use crate::staging::open_committed;
 use crate::state::{StoredHistory, StoredState};
 use crate::verify::{BlockGroups, Replay, VerifyError, VerifyOptions, find_certificate, open_log};
 
+/// Proving an entry by its running hash takes about as long as deriving this many by a replay.
+const PROOF_COST_FACTOR: u64 = 16;
+
 /// What the caller will read.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum CopyScope {
+pub enum CopyScope<'a> {
     /// The ledger's state, its records and the blocks.
     State,
     /// The accounts' entries too, which takes longer to open.
     History,
+    /// The same, for the bank with this name, BIC or id alone.
+    BankHistory(&'a str),
 }
 
 pub struct LedgerCopy {
@@ -48,12 +54,13 @@ impl LedgerCopy {
         report_height: impl Fn(Height),
     ) -> Result<Self, VerifyError> {
         // A running node keeps writing, so the files that refer to the log are read before it.
-        let directory = open_committed(&DataDirectory::new(disk, *cluster.cluster_id(), 0))?;
+        let directory =
+            open_committed(&DataDirectory::new(disk.clone(), *cluster.cluster_id(), 0))?;
         let (_, manifest) = check_completeness(&directory)?;
         let mut base = tolerate_damage(StoredState::read(&directory, cluster))?.flatten();
         let history = match scope {
             CopyScope::State => None,
-            CopyScope::History => tolerate_damage(StoredHistory::read(&directory))?.flatten(),
+            _ => tolerate_damage(StoredHistory::read(&directory))?.flatten(),
         };
         let log = Arc::new(LogReader::open(directory, options.archive.clone())?);
         log.split_at_gaps()?;
@@ -62,16 +69,31 @@ impl LedgerCopy {
         let last_height = certificate.header.height;
 
         let base_height = base.as_ref().map_or(0, |base| base.ledger.height());
+        let bank = match (scope, &base) {
+            (CopyScope::BankHistory(alias), Some(base)) => find_bank(&base.ledger, alias),
+            _ => None,
+        };
         if log.get_first_height() == 1 {
-            // No hash covers the entries of rule version 1, so only a replay can supply them.
-            base.take_if(|_| scope == CopyScope::History || base_height > last_height);
+            let is_base_sufficient = match (&base, &history, bank) {
+                (Some(base), Some(history), Some(bank)) => {
+                    can_skip_replay(&base.ledger, history, bank, &log)?
+                }
+                _ => scope == CopyScope::State,
+            };
+            base.take_if(|_| !is_base_sufficient || base_height > last_height);
         } else if base_height > last_height {
             return Err(VerifyError::UncertifiedCheckpoint(base_height));
         } else if base.is_none() {
             return Err(StorageError::MissingBlock(1).into());
         }
-        let mut replay =
-            Replay::start_with_history(&log, base.as_ref(), history.as_ref(), cluster, options)?;
+        let mut replay = Replay::start_with_history(
+            &log,
+            base.as_ref(),
+            history.as_ref(),
+            bank,
+            cluster,
+            options,
+        )?;
         let headers = HeaderStore::open(replay.directory.clone())?;
         let mut groups = BlockGroups::new(&log, cluster, last_height, false)?;
         groups.skip_to(replay.executor.ledger().height() + 1)?;
@@ -85,6 +107,12 @@ impl LedgerCopy {
         }
         if replay.executor.ledger().state_hash() != certificate.header.state_hash {
             return Err(VerifyError::WrongResult(last_height));
+        }
+        if let (CopyScope::BankHistory(alias), Some(_)) = (scope, bank)
+            && find_bank(replay.executor.ledger(), alias) != bank
+        {
+            // The alias has passed to another bank since the checkpoint.
+            return Self::open(disk, cluster, options, CopyScope::History, report_height);
         }
         Ok(Self {
             certificate,
@@ -109,4 +137,29 @@ impl LedgerCopy {
     pub fn executor(&mut self) -> &mut Executor {
         &mut self.replay.executor
     }
+}
+
+fn find_bank(ledger: &Ledger, alias: &str) -> Option<BankId> {
+    ledger.directory().find_bank(alias).map(|bank| bank.id)
+}
+
+/// Returns true if the running hashes prove all entries of `bank`, and in less time than a replay would take. They do
+/// not cover the entries of rule version 1.
+fn can_skip_replay(
+    ledger: &Ledger,
+    history: &StoredHistory,
+    bank: BankId,
+    log: &LogReader,
+) -> Result<bool, StorageError> {
+    let mut accounts: Vec<_> = ledger.list_histories().collect();
+    let total_count = (accounts.iter()).fold(0, |sum, it| it.entry_count.saturating_add(sum));
+    accounts.retain(|account| account.bank == bank);
+    for account in &accounts {
+        if account.entry_count > total_count / PROOF_COST_FACTOR
+            || !history.is_account_proved(account, log)?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

@@ -236,7 +236,8 @@ fn build_directory(
         let mut stored = tolerate_damage(StoredHistory::read(source))?.flatten();
         stored.take_if(|_| options.deferred != DeferredWork::None && has_first_block);
         let shared = &state_source.shared;
-        report.forged_history_count = import_history(stored.as_ref(), &state.ledger, &log, shared)?;
+        report.forged_history_count =
+            import_history(stored.as_ref(), &state.ledger, None, &log, shared)?;
     }
     let target_log = Arc::new(LogReader::open(target.clone(), None)?);
     let mut executor = Executor::open(target_log, state_source)?;

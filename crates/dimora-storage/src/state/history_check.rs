@@ -77,6 +77,16 @@ impl StoredHistory {
         Ok(true)
     }
 
+    /// Returns true if the running hash proves every entry of the account.
+    pub fn is_account_proved(&self, account: &AccountHistory, log: &LogReader) -> Result<bool> {
+        let mut proved_count = 0;
+        self.check_running_hash(account, log, |_, chunk| {
+            proved_count += chunk.entries.len() as u64;
+            Ok(())
+        })?;
+        Ok(proved_count == account.entry_count)
+    }
+
     /// Returns an account with an entry that `derived` lacks or contradicts. If a node serves this history,
     /// an absent chunk is a difference too, unless the history has recorded a loss. Otherwise the entries after
     /// the last derived one do not count, since the history may be ahead of its log and a restore drops them.
@@ -119,11 +129,12 @@ impl StoredHistory {
     }
 }
 
-/// Fills the empty history of `state` with the chunks of `stored` that the running hashes of
-/// `ledger` prove. Returns the number of accounts whose stored history contradicts them.
+/// Fills the empty history of `state` with the chunks of `stored` that the running hashes of `ledger` prove,
+/// for `bank` or for all banks. Returns the number of accounts whose stored history contradicts them.
 pub(crate) fn import_history(
     stored: Option<&StoredHistory>,
     ledger: &Ledger,
+    bank: Option<BankId>,
     log: &LogReader,
     state: &SharedState,
 ) -> Result<u64> {
@@ -133,7 +144,8 @@ pub(crate) fn import_history(
         return Ok(0);
     };
     let (mut forged_count, mut chunk_count) = (0, 0);
-    for account in ledger.list_histories() {
+    let is_selected = |account: &AccountHistory| bank.is_none_or(|bank| bank == account.bank);
+    for account in ledger.list_histories().filter(is_selected) {
         let is_genuine = stored.check_running_hash(&account, log, |number, chunk| {
             let tail = AccountTail::from_chunk(account.currency, number, &chunk);
             (state.history.lock_entries()).insert_chunk(account.bank, tail, ledger.height());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{Block, ClusterFile};
+use dimora_types::{BankId, Block, ClusterFile};
 
 use super::unique_ids::UniqueIdChecker;
 use super::{VerifyError, VerifyOptions};
@@ -62,14 +62,15 @@ impl Replay {
         cluster: &ClusterFile,
         options: &VerifyOptions,
     ) -> Result<Self, VerifyError> {
-        Self::start_with_history(log, base, None, cluster, options)
+        Self::start_with_history(log, base, None, None, cluster, options)
     }
 
-    /// Also takes the entries of `history` that the running hashes of `base` cover.
+    /// Also takes the entries of `history` that the running hashes of `base` cover, for `bank` or for all banks.
     pub fn start_with_history(
         log: &Arc<LogReader>,
         base: Option<&StoredState>,
         history: Option<&StoredHistory>,
+        bank: Option<BankId>,
         cluster: &ClusterFile,
         options: &VerifyOptions,
     ) -> Result<Self, VerifyError> {
@@ -97,7 +98,7 @@ impl Replay {
         }
         let source = StateSource::open(directory.clone(), cluster, &options)?;
         if let (Some(base), Some(_)) = (base, history) {
-            import_history(history, &base.ledger, log, &source.shared)?;
+            import_history(history, &base.ledger, bank, log, &source.shared)?;
         }
         Ok(Self {
             directory,

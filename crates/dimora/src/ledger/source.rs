@@ -74,7 +74,7 @@ enum Backend {
 
 impl SourceOptions {
     /// The extract has the close of `day` if there is one, and otherwise the current accounts.
-    pub async fn open_source(self, day: Option<Day>, scope: CopyScope) -> Result<LedgerSource> {
+    pub async fn open_source(self, day: Option<Day>, scope: CopyScope<'_>) -> Result<LedgerSource> {
         if let Some(path) = &self.data {
             return self.open_directory(path, day, scope);
         }

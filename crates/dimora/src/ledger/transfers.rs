@@ -50,10 +50,12 @@ impl TransfersOptions {
         let format = self.format.select_format(output)?;
         let id = self.id.as_deref().map(|text| derive_text_id(text.trim()));
         self.period.check_order()?;
-        let source = self
-            .source
-            .open_source(self.period.day, CopyScope::History)
-            .await?;
+        // A search by id reads the payer's account too.
+        let scope = match (&self.bank, id) {
+            (Some(alias), None) => CopyScope::BankHistory(alias),
+            _ => CopyScope::History,
+        };
+        let source = self.source.open_source(self.period.day, scope).await?;
         let mut printer =
             ListPrinter::new::<TransferRow>(format, source.extract.certificate().header.height);
         let mut search = Search {
