@@ -429,6 +429,50 @@ fn false_claim_of_block_1_does_not_keep_the_history_from_a_node() {
     assert_eq!(count_absent_entries(&script, &reader, 45), 0);
 }
 
+/// A known issue: the claim looks like that of a correct peer that is slow.
+#[test]
+#[should_panic(expected = "the node waits for blocks that no peer has")]
+fn false_claim_of_block_1_does_not_keep_a_node_waiting_for_it() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    let mut fetcher = create_history_fetcher(&peers, &reader);
+    (peers.serve_fetcher(&mut fetcher, 30, &pass_response)).unwrap();
+    assert!(reader.has_pruned() && !reader.is_history_incomplete());
+    reader.set_oldest_peer_height(Some(1));
+    (peers.serve_fetcher(&mut fetcher, 600, &pass_response)).unwrap();
+    assert!(
+        reader.has_pruned(),
+        "the node waits for blocks that no peer has"
+    );
+}
+
+/// A known issue: peers that prune their log within one such build make the node fetch one snapshot after the other.
+#[test]
+#[should_panic(expected = "the snapshot has built the whole index again")]
+fn second_snapshot_keeps_the_index_of_the_first() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    let mut peers = Peers::start(&script, 40);
+    peers.report.is_next_block_unavailable = true;
+    let runs = [40, 45].map(|height| {
+        peers.advance(height);
+        peers.now += Duration::from_secs(60);
+        peers.server.expire_offers(peers.now);
+        assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
+        let mut store = script.open_store(&disk).unwrap();
+        assert_eq!(store.executor.ledger().height(), height);
+        store.executor.write_checkpoint().unwrap();
+        let mut names = list_files(&disk, ".run");
+        names.retain(|name| name.starts_with("permanent-"));
+        assert!(!names.is_empty());
+        Vec::from_iter(names.iter().map(|name| read_file(&disk, name)))
+    });
+    assert!(
+        runs[0].iter().any(|run| runs[1].contains(run)),
+        "the snapshot has built the whole index again"
+    );
+}
+
 /// T3: the pass has already visited the account, so the hole would count as pruned.
 #[test]
 fn loss_during_a_fetch_of_the_history_stays_recorded() {

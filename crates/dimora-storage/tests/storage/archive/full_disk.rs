@@ -325,6 +325,38 @@ fn a_restore_of_a_data_directory_refuses_to_drop_segments_before_the_archived_bl
     assert_eq!(report.first_height, expected_height);
 }
 
+/// Returns a node whose directory is restored from a backup of block 1, with its later blocks and its votes.
+fn restore_beside_archive() -> (Node, SimulatedDisk) {
+    let node = Node::with_full_archive();
+    node.archive.set_available_percent(50);
+    let backup = create_copy(&node.script, 1, BackupScope::Full);
+    let disk = restore_with_votes(&node.script, &backup, &node.data.inner).unwrap();
+    (node, disk)
+}
+
+/// A known issue: the restore does not read the archive.
+#[test]
+#[should_panic(expected = "UnarchivedSegments([1])")]
+fn a_second_restore_drops_segments_that_the_archive_holds_too() {
+    let (node, disk) = restore_beside_archive();
+    let options = node.create_options(create_owner(1));
+    let store = Store::open(Arc::new(disk.clone()), &node.script.cluster.file, options).unwrap();
+    assert_eq!(node.script.repair_store(&store.reader), 0);
+    drop(store);
+    assert!(node.archive.open_file(FIRST_SEGMENT_NAME).is_ok());
+    let backup = create_copy(&node.script, 30, BackupScope::Snapshot);
+    restore_with_votes(&node.script, &backup, &disk).unwrap();
+}
+
+/// A known issue: only a start records that the archive has the blocks of the gap.
+#[test]
+#[should_panic(expected = "OutdatedBackup(2)")]
+fn a_second_restore_needs_no_start_after_the_first() {
+    let (node, disk) = restore_beside_archive();
+    let backup = create_copy(&node.script, 1, BackupScope::Full);
+    restore_with_votes(&node.script, &backup, &disk).unwrap();
+}
+
 #[test]
 fn a_failed_move_keeps_the_segment_that_it_would_replace() {
     let node = Node::with_full_archive();

@@ -74,6 +74,24 @@ fn plan_warns_of_a_missing_command_before_a_supplied_one() {
     assert!(!whole.stderr.contains("are missing"), "{whole:?}");
 }
 
+/// A known issue: no source shows that the command has existed.
+#[test]
+#[should_panic(expected = "the last command is rolled back without a warning")]
+fn plan_warns_of_a_missing_command_after_the_supplied_ones() {
+    let cluster = Fixture::start_cluster(4);
+    send_transfer(&cluster, 1);
+    create_backup(&cluster);
+    execute_command(&cluster, FUNDING).expect_code(0);
+    execute_command(&cluster, "withdraw --bank bank-2 --amount 5.00+EUR").expect_code(0);
+    remove_directories(&cluster, &DATA_DIRECTORIES);
+    let plan = "resume plan backup --command command-1.json --base base --output record.json";
+    let run = cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0);
+    assert!(
+        run.stderr.contains("the commands from number 2"),
+        "the last command is rolled back without a warning"
+    );
+}
+
 #[test]
 fn commands_of_a_lost_era_need_its_record_on_an_older_base() {
     let cluster = Fixture::start_cluster(4);
