@@ -91,7 +91,21 @@ That backup was never restored, and is no longer made.
 **The stall is the virtual disk's.** Right after the preload it wrote 400 MB/s, and a probe's sync took up to 300 ms. After 45 s the same ledger wrote 1,200 to 1,500 MB/s with syncs under 25 ms.
 The scenarios now wait that long. The proposed control, 28 GB of zeros before an empty ledger's run, gave 1.96 million/s and pointed the wrong way.
 
-The target of 95% is still not shown. The 2.03 million exceed both empty runs on the disk, but are 91 to 94% of the best two in memory. In memory the preloaded runs had 71 to 89%, with `execute` as busy as
-in the empty ones, and the host withheld up to 50 s of processor time in those calls. That loss is not traced; those runs had no pause.
+Those runs did not show the target of 95%. The 2.03 million exceed both empty runs on the disk, but are 91 to 94% of the best two in memory. In memory the preloaded runs had 71 to 89%, with `execute` as busy as
+in the empty ones, and the host withheld up to 50 s of processor time in those calls. The next section repeats them.
 
 On separate machines one run with these ids had a higher p99 than one with random ids. The storage benchmark does not show it: in blocks of 9,000 single transfers they take 1.71 µs against 1.78, and the slowest block 42 ms against 49.
+
+## The loss in memory is not the ledger's
+
+The guess was that the host backs a virtual machine's memory only at its first use, so that a run after a preload of 27 GB pays for fresh pages, and an empty run reuses those of the last one. So 100 GB were written
+and deleted first. Then `benchmarks/large_ledger.sh` ran alternately, offered 2.6 million transfers/s in requests of 100 for 10 s, with a profile of 5 s in each run. No code had changed.
+
+| pair | empty, per s | 500 million, per s | ratio | processor time that the host withheld, s | generator's lateness, ms |
+|---|---|---|---|---|---|
+| 1 | 2,068,000 | 2,086,000 | 101% | 16 and 1 | 3.9, 3.9 |
+| 2 | 2,137,000 | 2,348,000 | 110% | 1 and 0 | 3.8, 3.8 |
+| 3 | 2,257,000 | 747,000 | **33%** | 0 and **494** | 3.9, 36 |
+
+In the first two pairs every thread has the same share with and without the ids, `execute` 88 to 92% and `prepare` 41 to 44%. The only new thread is the scrub, with 0.4% of the host. In the last run the host took 46% of all
+processors. These runs do not separate the two causes, fresh memory and other tenants.
