@@ -459,7 +459,12 @@ fn second_snapshot_keeps_the_index_of_the_first() {
         peers.now += Duration::from_secs(60);
         peers.server.expire_offers(peers.now);
         assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
-        let mut store = script.open_store(&disk).unwrap();
+        // With another seed, no new file equals an old one.
+        let options = StoreOptions {
+            seed: height.into(),
+            ..create_options()
+        };
+        let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
         assert_eq!(store.executor.ledger().height(), height);
         store.executor.write_checkpoint().unwrap();
         let mut names = list_files(&disk, ".run");
