@@ -10,12 +10,17 @@ const TARGET_DELAY: Duration = Duration::from_millis(100);
 
 /// The time in which a deviation from the target is corrected. It is twice that from an ack to a block.
 const CORRECTION_TIME: Duration = Duration::from_millis(400);
-const MIN_FACTOR: f64 = 0.5;
+const MIN_FACTOR: f64 = 0.25;
 
 /// The factor once the queue has been below its target for `CONGESTION_DURATION`. Small blocks
 /// understate the speed, and a rising load must not wait for the measurement.
 const UNCONGESTED_FACTOR: f64 = 2.0;
 const CONGESTION_DURATION: Duration = Duration::from_secs(1);
+
+/// `MIN_FACTOR` also applies once the executor has had no block for this long, while as much work waits to be
+/// ordered. The block after a stall holds all of that, and each of its requests waits for the whole block.
+/// The master is then beyond the watchdog's margin, so it gains nothing from the lower load.
+const STALL_DURATION: Duration = Duration::from_secs(1);
 
 /// The time constant with which past blocks lose their weight. Idle time counts for a tenth.
 const MEMORY_DURATION: Duration = Duration::from_millis(500);
@@ -23,6 +28,16 @@ const IDLE_TIME_DIVISOR: u32 = 10;
 
 /// The speed of an idle executor counts as much as a measurement of this length.
 const PRIOR_DURATION: Duration = Duration::from_millis(10);
+
+/// The operations that this node has acked or seen certified, and has not executed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Workload {
+    pub total_count: usize,
+    /// Those in the executor's blocks.
+    pub queued_count: usize,
+    /// Those in the oldest of its blocks.
+    pub running_count: usize,
+}
 
 #[derive(Debug)]
 pub struct ExecutorRate {
@@ -77,28 +92,48 @@ impl ExecutorRate {
         self.started_at = uptime;
     }
 
-    /// Returns how long the executor needs for `operation_count` operations.
-    pub fn estimate_duration(&self, operation_count: usize) -> Duration {
-        Duration::from_secs_f64(operation_count as f64 / self.estimate_speed())
+    /// Returns how long the executor still needs for its blocks.
+    pub fn estimate_delay(&self, workload: Workload, uptime: Duration) -> Duration {
+        let speed = self.estimate_speed(workload, uptime);
+        let finished_count =
+            (speed * self.get_running_s(uptime)).min(workload.running_count as f64);
+        Duration::from_secs_f64((workload.queued_count as f64 - finished_count) / speed)
     }
 
-    /// Returns the rate for an executor whose blocks have `queued_count` operations.
-    pub fn update_rate(&mut self, queued_count: usize, uptime: Duration) -> f64 {
-        let delay = self.estimate_duration(queued_count);
+    pub fn update_rate(&mut self, workload: Workload, uptime: Duration) -> f64 {
+        let speed = self.estimate_speed(workload, uptime);
+        let delay = self.estimate_delay(workload, uptime);
         if delay > TARGET_DELAY {
             self.congested_until = uptime + CONGESTION_DURATION;
         }
-        let factor = if uptime < self.congested_until {
+        let is_stalled = self.block_count == 0
+            && uptime >= self.executed_at + STALL_DURATION
+            && workload.total_count as f64 >= speed * STALL_DURATION.as_secs_f64();
+        let factor = if is_stalled {
+            MIN_FACTOR
+        } else if uptime < self.congested_until {
             let excess_s = delay.as_secs_f64() - TARGET_DELAY.as_secs_f64();
             MIN_FACTOR.max(1.0 - excess_s / CORRECTION_TIME.as_secs_f64())
         } else {
             UNCONGESTED_FACTOR
         };
-        self.min_rate.max(self.estimate_speed() * factor)
+        self.min_rate.max(speed * factor)
     }
 
-    fn estimate_speed(&self) -> f64 {
+    fn get_running_s(&self, uptime: Duration) -> f64 {
+        match self.block_count {
+            0 => 0.0,
+            _ => (uptime - self.started_at).as_secs_f64(),
+        }
+    }
+
+    /// A block that takes longer than expected lowers the estimate before it ends.
+    fn estimate_speed(&self, workload: Workload, uptime: Duration) -> f64 {
         let prior_s = PRIOR_DURATION.as_secs_f64();
-        (self.operation_sum + self.idle_speed * prior_s) / (self.busy_s + prior_s)
+        let operation_sum = self.operation_sum + self.idle_speed * prior_s;
+        let busy_s = self.busy_s + prior_s;
+        let max_speed =
+            (operation_sum + workload.running_count as f64) / (busy_s + self.get_running_s(uptime));
+        max_speed.min(operation_sum / busy_s)
     }
 }

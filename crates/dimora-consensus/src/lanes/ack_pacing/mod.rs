@@ -6,8 +6,8 @@
 //! resource from the f busiest lanes. While nothing queues, that limit only bounds what a lane stores, so
 //! the look-ups of repeat checks need only the share of the executor (`journal/import-speed.md`).
 //!
-//! Nothing that a peer claims enters the rates. A stalled master leaves the executor idle, so it cannot
-//! throttle the load that exposes it.
+//! Nothing that a peer claims enters the rates. A slow master leaves the executor idle, so it cannot
+//! throttle the load that exposes it. Only a stall that the watchdog already counts lowers the rate.
 
 mod account;
 mod executor_rate;
@@ -23,7 +23,7 @@ use crate::config::Config;
 use crate::environment::Environment;
 pub use account::RateAccount;
 use account::find_correct_rate;
-use executor_rate::ExecutorRate;
+use executor_rate::{ExecutorRate, Workload};
 use lane_rate::{LaneRate, MAX_LIMIT_MULTIPLE};
 
 /// The part of a certificate's or the executor's delay that is not a queue. By withholding their acks, f nodes
@@ -86,27 +86,26 @@ impl AckPacer {
 
     pub fn update_limits(&mut self, env: &Environment, backlog: Backlog, lanes: &mut [Lane]) {
         let budget_bytes = env.config.lane_budget_bytes;
-        let mut queued_count = 0;
+        let mut workload = Workload::default();
         for lane in lanes.iter_mut() {
-            lane.measure_outstanding_load();
+            workload.total_count += lane.measure_outstanding_load().operation_count;
             lane.pacing.limit = Load {
                 bytes: budget_bytes,
                 operation_count: budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION),
             };
-            let queued = lane
-                .pacing
-                .unexecuted
-                .iter()
-                .take(self.executor.block_count());
-            queued_count += queued.map(|load| load.operation_count).sum::<usize>();
+            let queued_counts = (lane.pacing.unexecuted.iter())
+                .take(self.executor.block_count())
+                .map(|load| load.operation_count);
+            workload.running_count += queued_counts.clone().next().unwrap_or(0);
+            workload.queued_count += queued_counts.sum::<usize>();
         }
         let uptime = env.uptime();
-        let total_rate = self.executor.update_rate(queued_count, uptime);
+        let total_rate = self.executor.update_rate(workload, uptime);
         // No peer can lengthen a write but by its batches, so only a slow disk gets an allowance for it.
         let write_allowance = DELAY_ALLOWANCE.min(backlog.write_baseline * 2);
         let delay = (backlog.certificate_delay)
             .min(uptime - self.outage_ended_at)
-            .max(self.executor.estimate_duration(queued_count))
+            .max(self.executor.estimate_delay(workload, uptime))
             .saturating_sub(DELAY_ALLOWANCE)
             .max(backlog.write_delay.saturating_sub(write_allowance));
         if backlog.write_delay > DELAY_ALLOWANCE {

@@ -45,9 +45,58 @@ fn rate_follows_the_measured_speed_and_the_queue() {
         uptime += Duration::from_millis(10);
         executor.record_execution(1000, uptime);
     }
-    let rates = [0, 20_000, 1_000_000, 0].map(|count| executor.update_rate(count, uptime));
-    let percentages = rates.map(|rate| (rate / 10_000.0).round() as u32 * 10);
-    assert_eq!(percentages, [200, 70, 50, 120]);
+    let rates =
+        [0, 20_000, 1_000_000, 0].map(|count| executor.update_rate(build_queue(count), uptime));
+    assert_eq!(rates.map(convert_to_percent), [200, 75, 25, 125]);
+}
+
+/// The speed of 100,000 operations/s is measured a little too low, by the weight of the idle speed.
+fn convert_to_percent(rate: f64) -> u32 {
+    (rate / 5000.0).ceil() as u32 * 5
+}
+
+#[test]
+fn running_block_counts_for_its_remaining_time_and_lowers_the_speed_once_it_is_late() {
+    let mut executor = ExecutorRate::new(1000.0, 100_000.0);
+    executor.record_blocks(2, Duration::ZERO);
+    let workload = Workload {
+        running_count: 20_000,
+        ..build_queue(30_000)
+    };
+    let delays_ms = [0, 150, 410].map(|elapsed_ms| {
+        let delay = executor.estimate_delay(workload, Duration::from_millis(elapsed_ms));
+        (delay.as_secs_f64() * 1000.0).round()
+    });
+    assert_eq!(delays_ms, [300.0, 150.0, 200.0]);
+}
+
+#[test]
+fn rate_falls_only_after_a_second_without_a_block_and_with_a_second_of_work() {
+    for (idle_ms, total_count, expected) in [
+        (999, 900_000, 200),
+        (5000, 99_000, 200),
+        (1000, 101_000, 25),
+    ] {
+        let workload = Workload {
+            total_count,
+            ..Workload::default()
+        };
+        let mut executor = ExecutorRate::new(1000.0, 100_000.0);
+        let rate = executor.update_rate(workload, Duration::from_millis(idle_ms));
+        assert_eq!(
+            convert_to_percent(rate),
+            expected,
+            "{idle_ms} ms, {total_count}"
+        );
+    }
+}
+
+fn build_queue(queued_count: usize) -> Workload {
+    Workload {
+        total_count: queued_count,
+        queued_count,
+        running_count: 0,
+    }
 }
 
 /// Returns the transfers per second, rounded to thousands, of one busy lane whose n-th batch of 500
