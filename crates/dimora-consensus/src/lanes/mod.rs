@@ -25,7 +25,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::timers::ConditionTimer;
 use ack_pacing::AckPacer;
-pub use ack_pacing::Backlog;
+pub use ack_pacing::{Backlog, LaneShare};
 pub use blocks::Availability;
 pub use lane::{Lane, build_cut_certificate, build_tip_certificates, compute_batch_size};
 use verification::Verifier;
@@ -159,6 +159,11 @@ impl Lanes {
     /// Returns the operations per second that this node's own lane may carry whatever the other lanes queue.
     pub fn get_protected_rate(&self) -> f64 {
         self.ack_pacer.protected_rate()
+    }
+
+    /// Returns `None` unless this node's own lane has recently lacked credit.
+    pub fn get_own_share(&self) -> Option<LaneShare> {
+        self.ack_pacer.own_share()
     }
 
     /// Sets how much of each lane this node acks until the next tick.

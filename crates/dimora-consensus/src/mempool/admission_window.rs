@@ -15,7 +15,9 @@ use std::time::Duration;
 use dimora_types::Height;
 
 use super::route_delay::{RouteDelay, Sample};
+use crate::api::compute_window_bytes;
 use crate::config::MIN_WINDOW_BYTES;
+use crate::lanes::LaneShare;
 use crate::peers::CertificationTime;
 
 /// The time constants with which the window follows late certificates, and returns to its initial size.
@@ -56,6 +58,8 @@ pub struct AdmissionWindow {
     initial_bytes: f64,
     /// The room for the protected rate, which takes precedence over `limit_bytes`.
     protected_bytes: f64,
+    /// The upper bound while the lane's acks are paced.
+    share_bytes: Option<usize>,
     /// The greatest rate that the certificates have shown, which fades with `RESET_TIME`.
     certified_bytes_per_s: f64,
     /// The lane's window of heights bounds them.
@@ -77,6 +81,7 @@ impl AdmissionWindow {
             limit_bytes: initial_bytes,
             initial_bytes,
             protected_bytes: 0.0,
+            share_bytes: None,
             certified_bytes_per_s: 0.0,
             uncertified: VecDeque::new(),
             uncertified_bytes: 0,
@@ -90,7 +95,18 @@ impl AdmissionWindow {
     }
 
     pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes.max(self.protected_bytes) as usize
+        let limit_bytes = self.limit_bytes.max(self.protected_bytes) as usize;
+        limit_bytes.min(self.share_bytes.unwrap_or(usize::MAX))
+    }
+
+    /// Limits the window to what is acked within the target delay. The certificates would show a falling
+    /// share only after the lane had filled, and small banks would wait behind all of that.
+    pub fn set_share(&mut self, share: Option<LaneShare>) {
+        let target_s = self.route.get_target().as_secs_f64();
+        self.share_bytes = share.map(|share| {
+            let operation_count = share.operations_per_s * target_s + share.credit;
+            compute_window_bytes(MIN_WINDOW_BYTES, operation_count as usize)
+        });
     }
 
     /// Lets the lane carry `bytes_per_s` although its certificates are late. The delay may have a cause
@@ -141,8 +157,9 @@ impl AdmissionWindow {
             && delay <= GAP_MULTIPLE * self.longest_gap + MAX_GRADUAL_DELAY;
     }
 
+    /// The delay of a paced lane is a queue, however it has started.
     pub fn is_delay_sudden(&self) -> bool {
-        self.is_delay_sudden
+        self.is_delay_sudden && self.share_bytes.is_none()
     }
 
     /// Returns true if batches have queued in the last seconds.

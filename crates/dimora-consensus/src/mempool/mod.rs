@@ -123,11 +123,12 @@ impl Mempool {
     }
 
     /// Call it at each tick.
-    pub fn protect_rate(&mut self, env: &Environment, lanes: &Lanes) {
+    pub fn update_window(&mut self, env: &Environment, lanes: &Lanes) {
         let operations_per_s = lanes.get_protected_rate() as usize;
         let bytes_per_s = compute_window_bytes(0, operations_per_s);
         self.window.protect_rate(bytes_per_s as f64, env.uptime());
         self.window.classify_delay(env.uptime());
+        self.window.set_share(lanes.get_own_share());
     }
 
     /// Call it whenever a lane's certified height may have risen.

@@ -78,7 +78,7 @@ impl Replica {
             write_baseline: self.peers[env.node].get_sync_baseline(),
         };
         lanes.pace_acks(env, backlog);
-        self.mempool.protect_rate(env, lanes);
+        self.mempool.update_window(env, lanes);
         self.mempool.record_replies(env, self.execution.replies());
         self.mempool.release_held_resends(env, lanes);
     }

@@ -15,6 +15,8 @@ pub struct RateAccount {
     pub(super) credit: f64,
     /// The part of the missing credit that was spent on the look-ups of repeat checks.
     pub(super) lookup_debt: f64,
+    /// The rate of the last refill, had the bucket had room for it.
+    pub(super) max_refill_rate: f64,
     period_operation_count: usize,
     pub(super) mean_rate: f64,
     pub(super) recent_rate: f64,

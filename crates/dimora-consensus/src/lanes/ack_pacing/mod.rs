@@ -38,7 +38,7 @@ const BUDGET_BYTES_PER_OPERATION: usize = 128;
 /// that is 16,384, a third more than the busiest lane's peak.
 const BUDGET_BYTES_PER_MIN_RATE: usize = 768;
 
-/// The own lane has no protected rate for this long after it has lacked credit. It then has its share
+/// The own lane counts as paced for this long after it has lacked credit. It then has its share
 /// already, and a larger window would only make its small banks wait behind the others' backlog.
 const PACED_DURATION: Duration = Duration::from_secs(1);
 
@@ -56,11 +56,20 @@ pub struct Backlog {
     pub write_baseline: Duration,
 }
 
+/// What this node acks of a lane that lacks credit. Its peers see the same batches, so theirs are similar.
+#[derive(Clone, Copy, Debug)]
+pub struct LaneShare {
+    pub operations_per_s: f64,
+    /// Negative after a large batch.
+    pub credit: f64,
+}
+
 #[derive(Debug)]
 pub struct AckPacer {
     pub executor: ExecutorRate,
     lane_rate: LaneRate,
     protected_rate: f64,
+    own_share: Option<LaneShare>,
     own_lane_paced_until: Duration,
     /// The uptime at which this node last lacked a quorum.
     outage_ended_at: Duration,
@@ -74,6 +83,7 @@ impl AckPacer {
             executor: ExecutorRate::new(min_rate / 2.0, min_rate * MAX_LIMIT_MULTIPLE),
             lane_rate: LaneRate::new(min_rate / config.lane_budget_multiple as f64),
             protected_rate: 0.0,
+            own_share: None,
             own_lane_paced_until: Duration::ZERO,
             outage_ended_at: Duration::ZERO,
             updated_at: Duration::ZERO,
@@ -82,6 +92,10 @@ impl AckPacer {
 
     pub fn protected_rate(&self) -> f64 {
         self.protected_rate
+    }
+
+    pub fn own_share(&self) -> Option<LaneShare> {
+        self.own_share
     }
 
     pub fn update_limits(&mut self, env: &Environment, backlog: Backlog, lanes: &mut [Lane]) {
@@ -123,11 +137,17 @@ impl AckPacer {
         if !accounts[env.node.index()].has_credit() {
             self.own_lane_paced_until = uptime + PACED_DURATION;
         }
-        self.protected_rate = match uptime < self.own_lane_paced_until {
+        let is_paced = uptime < self.own_lane_paced_until;
+        self.protected_rate = match is_paced {
             true => 0.0,
             false => compute_protected_rate(&accounts, env.node.index()),
         };
         self.refill_accounts(&mut accounts, total_rate, uptime);
+        let own_account = &lanes[env.node.index()].pacing.rate_account;
+        self.own_share = is_paced.then_some(LaneShare {
+            operations_per_s: own_account.max_refill_rate,
+            credit: own_account.credit,
+        });
     }
 
     /// Takes the delivered batches of a lane that this node has not acked.
@@ -163,8 +183,11 @@ impl AckPacer {
             } else {
                 0.0
             };
-            let credit =
-                (account.credit + equal_part.min(max_refill + exempt_count)).min(max_credit);
+            let share = equal_part.min(max_refill + exempt_count);
+            if !elapsed.is_zero() {
+                account.max_refill_rate = share / elapsed.as_secs_f64();
+            }
+            let credit = (account.credit + share).min(max_credit);
             let refill = (credit - account.credit).max(0.0);
             remaining_count -= refill;
             account.lookup_debt = (account.lookup_debt - refill).max(0.0);
