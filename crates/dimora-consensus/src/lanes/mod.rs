@@ -151,9 +151,9 @@ impl Lanes {
         env: &Environment,
         master_primary: NodeId,
         peers: &Peers,
+        is_congested: bool,
     ) {
-        self.verifier
-            .assign_duties(env, master_primary, &self.lanes, peers);
+        (self.verifier).assign_duties(env, master_primary, &self.lanes, peers, is_congested);
     }
 
     /// Returns the operations per second that this node's own lane may carry whatever the other lanes queue.

@@ -71,7 +71,9 @@ impl Replica {
     /// Decides what this node verifies, acks and orders itself until the next tick.
     fn limit_load(&mut self) {
         let Self { env, lanes, .. } = self;
-        lanes.assign_verification(env, self.agreement.master().primary(), &self.peers);
+        let master_primary = self.agreement.master().primary();
+        let is_congested = self.mempool.window().is_congested(env.uptime());
+        lanes.assign_verification(env, master_primary, &self.peers, is_congested);
         let backlog = Backlog {
             certificate_delay: self.mempool.window().get_queueing_delay(env.uptime()),
             write_delay: self.committer.get_wait(env.uptime()),

@@ -115,6 +115,7 @@ impl Verifier {
         master_primary: NodeId,
         lanes: &[Lane],
         peers: &Peers,
+        is_congested: bool,
     ) {
         self.update_rankings(env, master_primary);
         let uptime = env.uptime();
@@ -124,6 +125,7 @@ impl Verifier {
         let has_backlog = self.has_backlog(uptime);
         for (owner, duty) in env.committee.nodes().zip(&mut self.duties) {
             let lane = &lanes[owner.index()];
+            (duty.substitutes).set_load(self.ranked_rates[owner.index()], is_congested);
             // A node that is late itself cannot tell whether the others are.
             if has_backlog || was_paused {
                 duty.substitutes.reset_timers();
@@ -168,7 +170,6 @@ impl Verifier {
         self.ranked_rates = rates.to_vec();
         let rankings = rank_verifiers(&env.committee, master_primary, rates);
         for (duty, ranking) in self.duties.iter_mut().zip(rankings) {
-            duty.substitutes.set_rate(rates[ranking[0].index()]);
             duty.ranking = ranking;
             if duty.is_designated && has_new_rates {
                 duty.handover_until = env.uptime() + HANDOVER_DURATION;

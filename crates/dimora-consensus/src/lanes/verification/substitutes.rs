@@ -27,7 +27,7 @@ pub const VERIFIER_TIMEOUT: Duration = Duration::from_millis(75);
 /// How long those stay, so that a verifier that withholds its work delays the lane at most once in this time.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 
-/// The least rate of a heavy lane, in thousands of requests per second.
+/// The rate from which a lane is always heavy, in thousands of requests per second.
 const MIN_HEAVY_RATE: u64 = 25;
 
 /// These replace [`VERIFIER_TIMEOUT`] and [`FALLBACK_DURATION`] on a heavy lane, where the substitutes after
@@ -128,9 +128,10 @@ impl Substitutes {
         self.long_lag.sample = None;
     }
 
-    /// `rate` is the lane's, in thousands of requests per second.
-    pub fn set_rate(&mut self, rate: u64) {
-        self.is_heavy = rate >= MIN_HEAVY_RATE;
+    /// `rate` is the lane's, in thousands of requests per second. `is_congested` says whether this node's own
+    /// batches queue. An overload keeps every certificate late, and substitutes would take its capacity.
+    pub fn set_load(&mut self, rate: u64, is_congested: bool) {
+        self.is_heavy = rate >= MIN_HEAVY_RATE || (is_congested && rate > 0);
     }
 
     /// Judges the `designated` verifiers of the lane of `owner` by their vote vectors.
