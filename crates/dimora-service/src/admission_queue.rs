@@ -18,6 +18,7 @@ use crate::limit::Limit;
 use crate::limits::ServiceLimits;
 use crate::steady_rate::SteadyRate;
 use crate::submission::Submission;
+use crate::verification_backlog::VerificationBacklog;
 
 /// The least time between two reductions of the banks' queues. A slow cluster takes its certification time.
 const MIN_PERIOD: Duration = Duration::from_millis(100);
@@ -44,8 +45,7 @@ pub struct AdmissionQueue {
     held_barriers: Option<BTreeMap<ConnectionId, u64>>,
     window: WindowUsage,
     steady_rate: SteadyRate,
-    /// The bytes that have been released and have not reached the core.
-    verifying_bytes: usize,
+    verifying: VerificationBacklog,
     period_started_at: Instant,
     /// The window's limit at that time.
     previous_limit_bytes: usize,
@@ -64,7 +64,7 @@ impl AdmissionQueue {
             held_barriers: None,
             window: WindowUsage::default(),
             steady_rate: SteadyRate::new(now),
-            verifying_bytes: 0,
+            verifying: VerificationBacklog::default(),
             period_started_at: now,
             previous_limit_bytes: 0,
             served_at: now,
@@ -100,7 +100,7 @@ impl AdmissionQueue {
     /// Requests have been submitted to the core, or have an invalid signature. `byte_count` is the sum
     /// of their [`Submission::get_window_bytes`].
     pub fn handle_verified(&mut self, byte_count: usize) {
-        self.verifying_bytes -= byte_count;
+        self.verifying.record_verification(byte_count);
     }
 
     /// Takes the core's window whenever that may have changed.
@@ -152,16 +152,17 @@ impl AdmissionQueue {
 
     /// A request of any size passes while the window is not full.
     fn has_room(&self, byte_count: usize) -> bool {
-        let used_bytes = self.window.used_bytes + self.verifying_bytes;
-        // A backlog of this node's own signature checks does not show in its certificates.
+        let used_bytes = self.window.used_bytes + self.verifying.byte_count();
         let is_steady = self.window.is_delay_sudden
-            && self.verifying_bytes < self.window.limit_bytes / 2
+            && self.verifying.byte_count() < self.window.limit_bytes / 2
             && self.steady_rate.has_credit(byte_count);
-        (used_bytes < self.window.limit_bytes || is_steady) && !self.window.is_lagging
+        (used_bytes < self.window.limit_bytes || is_steady)
+            && self.verifying.has_room()
+            && !self.window.is_lagging
     }
 
     fn record_admission(&mut self, byte_count: usize) {
-        self.verifying_bytes += byte_count;
+        self.verifying.record_admission(byte_count);
         self.steady_rate.record_admission(byte_count);
     }
 
@@ -169,6 +170,7 @@ impl AdmissionQueue {
         // A window that is still opening will serve the queues faster than it has.
         let is_opening = self.window.limit_bytes > self.previous_limit_bytes * 3 / 2;
         self.previous_limit_bytes = self.window.limit_bytes;
+        self.verifying.finish_period(now - self.period_started_at);
         self.period_started_at = now;
         let has_served = self.waiting.has_served();
         if has_served || self.waiting.is_empty() {

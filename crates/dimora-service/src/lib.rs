@@ -41,6 +41,7 @@ mod tests;
 mod token_bucket;
 mod traffic;
 mod turn;
+mod verification_backlog;
 
 pub use admission_queue::{AdmissionQueue, Verdict};
 pub use block_matcher::{BlockMatcher, FinishedBlock};

@@ -287,3 +287,25 @@ fn steady_load_passes_a_full_window_unless_a_queue_is_growing() {
     assert_eq!(count_passing_after_steady_load(false, 0), 0);
     assert_eq!(count_passing_after_steady_load(true, 500), 0);
 }
+
+#[test]
+fn open_window_releases_what_is_verified_in_50_ms_and_at_least_64_kib() {
+    let mut fixture = QueueFixture::new();
+    fixture.set_room(7000);
+    let min_count = (64_usize << 10).div_ceil(fixture.request_bytes);
+    assert_eq!(fixture.push_requests(1, min_count + 1).len(), 1);
+    fixture
+        .queue
+        .handle_verified(min_count * fixture.request_bytes);
+    assert_eq!(fixture.take_verdicts().len(), 1);
+    fixture.queue.handle_verified(fixture.request_bytes);
+    for _ in 0..8 {
+        for _ in 0..6 {
+            assert_eq!(fixture.push_requests(1, 300), []);
+            fixture.queue.handle_verified(300 * fixture.request_bytes);
+        }
+        fixture.finish_period();
+    }
+    let released_count = 1000 - fixture.push_requests(1, 1000).len();
+    assert!((890..=910).contains(&released_count), "{released_count}");
+}
