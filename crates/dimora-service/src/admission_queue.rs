@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use dimora_consensus::WindowUsage;
 use dimora_types::{Refusal, ReplicaStatus, Submitter};
 
+use crate::block_matcher::FinishedBlock;
 use crate::effect::{Barrier, ConnectionId};
 use crate::environment::check_availability;
 use crate::fair_queue::FairQueue;
@@ -103,6 +104,12 @@ impl AdmissionQueue {
         self.verifying.record_verification(byte_count);
     }
 
+    /// Takes each block once. It gives no verdict.
+    pub fn handle_block(&mut self, block: &FinishedBlock) {
+        let outcomes = block.get_executed().outcomes.iter();
+        (self.waiting).record_executions(outcomes.map(|it| it.submitter));
+    }
+
     /// Takes the core's window whenever that may have changed.
     pub fn handle_window(&mut self, window: WindowUsage) {
         self.window = window;
@@ -111,6 +118,7 @@ impl AdmissionQueue {
     /// Takes each status of the core, which is also the timer. They must be at most 100 ms apart.
     pub fn handle_status(&mut self, status: &ReplicaStatus, now: Instant) {
         (self.certification_ms).set_usage(status.certification_delay_ms as usize);
+        self.waiting.set_quorum(status.quorum as usize);
         self.window_bytes.set_usage(self.window.limit_bytes);
         (self.steady_rate).finish_period(self.waiting.byte_count(), now);
         let period = MIN_PERIOD.max(Duration::from_millis(status.certification_baseline_ms));

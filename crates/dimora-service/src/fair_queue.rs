@@ -1,5 +1,9 @@
 //! One queue of requests per member. The member that has been served the fewest bytes in about the last
 //! second goes first, so one below its fair share does not wait for a round of the others.
+//!
+//! A busy member uses f+2 nodes, so its requests in all lanes count. Otherwise a member with one entry node
+//! would get only a part of that share. A hostile lane can order a member's old requests again, so the
+//! usage is at most f+2 times what this node has served.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -31,6 +35,9 @@ struct MemberQueue {
     barriers: VecDeque<(usize, Barrier)>,
     total_served_count: usize,
     usage_bytes: usize,
+    /// The same for its executed requests of all lanes, each of which counts as `last_request_bytes`.
+    cluster_usage_bytes: usize,
+    last_request_bytes: usize,
     /// The requests that have waited since the previous period.
     old_count: usize,
     /// In the current period, and in the previous one. Certificates come in bursts, so the greater counts.
@@ -46,6 +53,8 @@ pub struct FairQueue {
     /// The members that have requests, by rank and then by turn.
     schedule: BTreeMap<(usize, u64), Submitter>,
     turn_count: u64,
+    /// The number of nodes that a busy member uses.
+    max_node_count: usize,
     byte_count: usize,
     has_served: bool,
     /// The barriers whose requests have left the queue.
@@ -89,6 +98,22 @@ impl FairQueue {
         }
     }
 
+    pub fn set_quorum(&mut self, quorum: usize) {
+        self.max_node_count = quorum / 2 + 2;
+    }
+
+    /// Takes the submitter of each request of an executed block.
+    pub fn record_executions(&mut self, submitters: impl Iterator<Item = Submitter>) {
+        if self.members.is_empty() {
+            return;
+        }
+        for submitter in submitters {
+            if let Some(member) = self.members.get_mut(&submitter) {
+                member.cluster_usage_bytes += member.last_request_bytes;
+            }
+        }
+    }
+
     pub fn pop_passed_barrier(&mut self) -> Option<Barrier> {
         self.passed_barriers.pop_front()
     }
@@ -117,6 +142,7 @@ impl FairQueue {
         self.has_served = false;
         self.members.retain(|_, member| {
             member.usage_bytes -= member.usage_bytes.div_ceil(DECAY_DIVISOR);
+            member.cluster_usage_bytes -= member.cluster_usage_bytes.div_ceil(DECAY_DIVISOR);
             if member.submissions.is_empty() {
                 member.previous_served_count = std::mem::take(&mut member.served_count);
             }
@@ -151,7 +177,10 @@ impl FairQueue {
         if let Some(member) = self.members.get(&submitter)
             && let Some(next) = member.submissions.front()
         {
-            let rank = member.usage_bytes + next.get_window_bytes().min(MAX_SIZE_PENALTY_BYTES);
+            let usage_bytes = (member.cluster_usage_bytes)
+                .min(member.usage_bytes * self.max_node_count)
+                .max(member.usage_bytes);
+            let rank = usage_bytes + next.get_window_bytes().min(MAX_SIZE_PENALTY_BYTES);
             self.turn_count += 1;
             self.schedule.insert((rank, self.turn_count), submitter);
         }
@@ -163,7 +192,8 @@ impl MemberQueue {
         let mut submission = self.submissions.pop_front()?;
         // Its bank may have sent it to another node meanwhile.
         submission.is_resend |= self.old_count > 0;
-        self.usage_bytes += submission.get_window_bytes();
+        self.last_request_bytes = submission.get_window_bytes();
+        self.usage_bytes += self.last_request_bytes;
         self.old_count = self.old_count.saturating_sub(1);
         self.served_count += 1;
         self.total_served_count += 1;

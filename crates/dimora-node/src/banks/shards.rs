@@ -167,6 +167,9 @@ impl Shards {
             let effects = tokio::select! {
                 block = blocks.recv() => {
                     let Some(block) = block else { return };
+                    if index == 0 {
+                        self.admission_queue.lock().handle_block(&block);
+                    }
                     self.pass_input(index, |shard, now| shard.handle_block(&block, now))
                 }
                 Ok(()) = statuses.changed() => {

@@ -255,6 +255,7 @@ impl Simulation {
         handle_input(service, now);
         while let Some(block) = service.matcher.poll_block() {
             service.shard.handle_block(&block, now);
+            service.queue.handle_block(&block);
         }
         while let Some(verdict) = self.get_service(host).queue.poll_verdict() {
             match verdict {
