@@ -1,7 +1,7 @@
 //! The requests that one shard has admitted and not yet answered.
 //!
-//! Lanes keep flowing while the master is stalled (R4), so the table then fills. A member may hold as much
-//! of it as is still free, so the busiest are refused first and everyone is admitted again as soon as it drains.
+//! Lanes keep flowing while the master is stalled (R4), so the table then fills. A member may hold a
+//! multiple of what is still free, so the busiest are refused first and everyone is admitted again as soon as it drains.
 //!
 //! The shards' tables have one capacity together. Shards that admit at the same instant can exceed
 //! it by one request each.
@@ -19,6 +19,9 @@ use crate::limits::ServiceLimits;
 
 /// A request that got no outcome for this long is refused, and its memory is released.
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// One member can use four fifths of the table. By default the rest still takes the largest request.
+const FREE_BYTES_MULTIPLE: usize = 4;
 
 pub struct PendingTable {
     requests: HashMap<Digest, PendingRequest>,
@@ -89,7 +92,7 @@ impl PendingTable {
     fn has_room(&self, submitter: Submitter, byte_count: usize) -> bool {
         let member_bytes = self.member_bytes.get(&submitter).copied().unwrap_or(0);
         let free_bytes = (self.pending_bytes.capacity()).saturating_sub(self.pending_bytes.usage());
-        member_bytes + byte_count <= free_bytes
+        member_bytes / FREE_BYTES_MULTIPLE + byte_count <= free_bytes
     }
 
     pub fn remove_request(&mut self, digest: &Digest) -> Option<PendingRequest> {
