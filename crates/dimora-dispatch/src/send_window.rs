@@ -8,9 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The window without a recent measurement. Hundreds of banks send as much at the onset of an overload, and
-/// each request that a node must refuse takes processor time from the others.
-const INITIAL_WINDOW_BYTES: usize = 16 << 10;
+/// The window without a recent measurement. It is more than an idle lane admits at once.
+const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 
 /// The same while the bank's other nodes are full.
 const OVERLOAD_WINDOW_BYTES: usize = 4 << 10;
