@@ -10,15 +10,7 @@ use crate::load::real_clients::outages::{measure_return_of_banks, run_flapping_p
 use crate::load::real_clients::overload::{check_small_banks, run_overload};
 use crate::support::*;
 
-/// The first 300 ms are acked before the executor's speed is known, so small banks wait over 1 s once.
-#[test]
-#[should_panic(expected = "a small bank waits")]
-fn three_times_the_capacity_spares_small_banks() {
-    let (simulation, _) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 1).unwrap();
-    check_small_banks(&simulation, from_s(1));
-}
-
-/// The onset is the same as with single transfers.
+/// The first 300 ms are acked before the executor's speed is known, so small banks wait just over 1 s once.
 #[test]
 #[should_panic(expected = "a small bank waits")]
 fn overload_of_batched_transfers_spares_small_banks() {
@@ -39,18 +31,6 @@ fn banks_hear_of_an_overload_within_1_s() {
     assert!(
         delay < from_s(1),
         "a bank hears of the overload after {delay:?}"
-    );
-}
-
-/// With the verifiers as the limit, the copies of overdue requests take a part of the capacity.
-#[test]
-#[should_panic(expected = "the flapping partition delays a bank by")]
-fn flapping_partition_delays_no_bank_by_6_s() {
-    let simulation = run_flapping_partition(Bottleneck::Signatures, CAPACITY_PER_S / 3).unwrap();
-    let wait = simulation.get_longest_wait();
-    assert!(
-        wait < from_s(6),
-        "the flapping partition delays a bank by {wait:?}"
     );
 }
 
@@ -81,9 +61,7 @@ fn start_banks_without_retries() -> Simulation {
 }
 
 /// A request is admitted and acked whole. Each takes 270 ms to execute, and together they use half the capacity.
-#[test]
-#[should_panic(expected = "a small bank waits")]
-fn large_requests_of_one_bank_spare_small_banks_on_slow_executors() {
+fn run_large_requests() -> Simulation {
     let mut simulation = start_banks_without_retries();
     simulation.start_load(Load {
         payers: Some(2..=2),
@@ -91,16 +69,25 @@ fn large_requests_of_one_bank_spare_small_banks_on_slow_executors() {
         ..Load::new(2.0)
     });
     simulation.run_for(from_s(8)).unwrap();
-    check_small_banks(&simulation, from_s(1));
+    simulation
 }
 
-/// The executors are idle during the stall, so the successor's first block holds all that was offered in it.
+/// A small request can stand behind a large one in its lane, and behind further ones at the executor.
 #[test]
 #[should_panic(expected = "a small bank waits")]
-fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s() {
+fn large_requests_of_one_bank_spare_small_banks_on_slow_executors() {
+    check_small_banks(&run_large_requests(), from_s(1));
+}
+
+#[test]
+fn large_requests_of_one_bank_delay_no_small_bank_by_1500_ms_on_slow_executors() {
+    check_small_banks(&run_large_requests(), from_ms(1500));
+}
+
+fn run_stall_in_the_cooldown(transfers_per_s: u32) -> Simulation {
     let mut simulation = start_banks_without_retries();
     start_cooldown(&mut simulation).unwrap();
-    start_zipf_load(&mut simulation, CAPACITY_PER_S * 4 / 5, 1);
+    start_zipf_load(&mut simulation, transfers_per_s, 1);
     simulation.run_for(from_s(3)).unwrap();
     simulation.start_fault(Fault::Hostile {
         node: simulation.get_master_primary(),
@@ -108,7 +95,25 @@ fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5
     });
     simulation.run_for(from_s(9)).unwrap();
     assert_eq!(list_rules(&simulation).len(), 2);
-    check_small_banks(&simulation, from_s(5));
+    simulation
+}
+
+/// The stall lasts 3.7 s, and the successor's first block holds 1.7 s of work.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s() {
+    check_small_banks(
+        &run_stall_in_the_cooldown(CAPACITY_PER_S * 4 / 5),
+        from_s(5),
+    );
+}
+
+#[test]
+fn stall_in_the_cooldown_during_an_overload_delays_no_small_bank_by_6500_ms() {
+    check_small_banks(
+        &run_stall_in_the_cooldown(CAPACITY_PER_S * 3 / 2),
+        from_ms(6500),
+    );
 }
 
 /// One node fills its lane, while the banks offer one and a half times the capacity for 8 s.
@@ -126,15 +131,13 @@ fn run_overload_beside_a_hostile_lane() -> Simulation {
     simulation
 }
 
-/// The hostile lane keeps the least limit on acks, which is half of this capacity.
 #[test]
-#[should_panic(expected = "a small bank waits")]
 fn hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound() {
     let simulation = run_overload_beside_a_hostile_lane();
     check_small_banks(&simulation, from_ms(4200));
 }
 
-/// The part of that case which holds: a lane that has its share gets no protected rate.
+/// A lane that has its share gets no protected rate.
 #[test]
 fn hostile_lane_beside_an_overload_delays_no_small_bank_by_2_s_after_its_onset() {
     let simulation = run_overload_beside_a_hostile_lane();

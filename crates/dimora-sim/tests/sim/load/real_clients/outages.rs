@@ -134,6 +134,14 @@ fn flapping_partition_at_a_third_of_the_executors_capacity_delays_no_bank_by_6_s
     Ok(())
 }
 
+#[test]
+fn flapping_partition_at_a_third_of_the_verifiers_capacity_delays_no_bank_by_6_s() -> TestResult {
+    let wait =
+        run_flapping_partition(Bottleneck::Signatures, CAPACITY_PER_S / 3)?.get_longest_wait();
+    assert!(wait < from_s(6), "{wait:?}");
+    Ok(())
+}
+
 /// No request waits through three outages, which takes at least 12 s.
 #[test]
 fn backlog_of_a_flapping_partition_does_not_accumulate() -> TestResult {

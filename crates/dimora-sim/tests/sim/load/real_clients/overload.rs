@@ -64,9 +64,11 @@ fn half_more_than_the_capacity_spares_small_banks_and_orders_few_duplicates() ->
 }
 
 #[test]
-fn three_times_the_capacity_of_the_executors_keeps_the_throughput() -> TestResult {
+fn three_times_the_capacity_of_the_executors_keeps_the_throughput_and_spares_small_banks()
+-> TestResult {
     let (simulation, period) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 1)?;
     check_throughput(&simulation, period);
+    check_small_banks(&simulation, from_s(1));
     check_duplicates(&simulation);
     Ok(())
 }
