@@ -6,7 +6,7 @@ use dimora_consensus::WindowUsage;
 use dimora_types::{BankId, Digest, Refusal, Role, Submitter};
 
 use super::fixture::Fixture;
-use crate::{AdmissionQueue, Barrier, ConnectionId, Submission, Verdict};
+use crate::{AdmissionQueue, Barrier, ConnectionId, FinishedBlock, Submission, Verdict};
 
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -142,6 +142,22 @@ fn small_bank_overtakes_the_backlogs_and_busy_banks_alternate() {
     assert_eq!(list_banks(&fixture.serve_requests(6)), [1, 2, 1, 2, 1, 2]);
     fixture.push_requests(3, 2);
     assert_eq!(list_banks(&fixture.serve_requests(4)), [3, 3, 1, 2]);
+}
+
+/// A hostile lane can order a bank's requests again without a limit.
+#[test]
+fn requests_in_other_lanes_lower_a_banks_share_by_at_most_f_plus_2_times() {
+    for (executed_count, expected_count) in [(10, 50), (600, 20)] {
+        let mut fixture = QueueFixture::new();
+        fixture.push_requests(1, 200);
+        fixture.push_requests(2, 200);
+        let request = fixture.serve_requests(20).remove(0).request;
+        let block = (fixture.service).create_certified_block(&vec![&request; executed_count]);
+        fixture.queue.handle_block(&FinishedBlock::Certified(block));
+        let banks = list_banks(&fixture.serve_requests(100));
+        let served_count = banks.iter().filter(|bank| **bank == 1).count();
+        assert_eq!(served_count, expected_count, "{executed_count} executed");
+    }
 }
 
 #[test]

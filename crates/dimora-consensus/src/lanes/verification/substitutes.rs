@@ -3,7 +3,7 @@
 //! A certificate waits for the slowest of those, so one slow machine would delay every lane that it
 //! verifies. But the usual reason for a late verifier is a lack of CPU, which substitutes make worse on
 //! a shared host. So they come in three steps: a few for a short lag, one per late verifier, and all nodes.
-//! On a **heavy** lane, whose checks take a large part of a core, they come later and leave sooner.
+//! On a **heavy** lane, whose checks take a large part of a core or of an overloaded node, they come later and leave sooner.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ const LAG_SUBSTITUTE_DURATION: Duration = Duration::from_secs(2);
 /// substitute. After twice this time every node verifies the lane.
 pub const VERIFIER_TIMEOUT: Duration = Duration::from_millis(75);
 
-/// How long those stay, so that a verifier that withholds its work delays the lane at most once in this time.
+/// How long those stay unless the lane becomes heavy, so that a verifier that withholds its work rarely delays it.
 const FALLBACK_DURATION: Duration = Duration::from_secs(10);
 
 /// The rate from which a lane is always heavy, in thousands of requests per second.

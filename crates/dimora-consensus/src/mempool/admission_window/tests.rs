@@ -166,3 +166,26 @@ fn limit_that_does_not_shorten_the_delay_ends() {
     model.run(40.0);
     model.assert_load_passes(20.0, "after the growth");
 }
+
+#[test]
+fn paced_lane_admits_its_share_of_the_target_delay_less_its_debt() {
+    let mut window = Model::new().window;
+    let unpaced_bytes = window.limit_bytes();
+    window.classify_delay(Duration::from_secs(1));
+    // The target is 180 ms, and an operation counts as 128 bytes.
+    for (operations_per_s, credit, expected_bytes) in [
+        (2001.0, 0.0, 360 * 128),
+        (2001.0, -100.0, 260 * 128),
+        (2001.0, -800.0, MIN_WINDOW_BYTES),
+        (100_000.0, 0.0, unpaced_bytes),
+    ] {
+        window.set_share(Some(LaneShare {
+            operations_per_s,
+            credit,
+        }));
+        assert_eq!(window.limit_bytes(), expected_bytes, "{credit}");
+        assert!(!window.is_delay_sudden());
+    }
+    window.set_share(None);
+    assert!(window.is_delay_sudden());
+}
