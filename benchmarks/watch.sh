@@ -39,6 +39,11 @@ read_backlog() {
   echo "; $((line_count * 1000 / ($(date +%s%3N) - start_ms))) outcomes/s"
 }
 
+# The control: the reader's processors are as busy, and no node serves anything.
+occupy_reader_cpus() {
+  timeout $load_seconds taskset -c $reader_cpus sh -c 'sha256sum /dev/zero & sha256sum /dev/zero' || true
+}
+
 follow_ledger() {
   timeout $load_seconds taskset -c $reader_cpus dimora ledger watch --from-height "$(get_height)" >/dev/null || true
 }
@@ -71,6 +76,7 @@ backlog_height=$(get_height)
 for ((round = 0; round < round_count; round++)); do
   measure_latency "no reader" true
   measure_latency "backlog" read_backlog $reader_cpus
+  measure_latency "control" occupy_reader_cpus
 done
 measure_latency "backlog, shared CPUs" read_backlog $shared_cpus
 measure_latency "positions" read_positions
