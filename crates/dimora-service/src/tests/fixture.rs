@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_ledger::testing::{TestCluster, derive_test_key};
+use dimora_ledger::testing::{TestCluster, build_test_status, derive_test_key};
 use dimora_storage::{ExecutedBlock, Store, StoreOptions};
 use dimora_types::{
     Amount, BankId, Block, BlockCertificate, Currency, Digest, Directory, GroupCommit, Height,
     NodeId, NodeMessage, NodeStatus, Operation, PublicKey, Refusal, ReplicaStatus, Role,
-    SignedRequest, Submitter, Timestamp, Transfer, TransferId, View,
+    SignedRequest, Submitter, Timestamp, Transfer, TransferId,
 };
 use tempfile::TempDir;
 
@@ -302,23 +302,7 @@ fn create_voting_status() -> ReplicaStatus {
         service: None,
     };
     ReplicaStatus {
-        node: NodeId(0),
-        role: Role::Voting,
-        view: View(0),
-        master_primary: NodeId(0),
-        block_height: 0,
-        agreed_height: 0,
-        are_keys_confirmed: true,
-        ledger_time: LEDGER_TIME,
-        voting_node_count: 4,
-        quorum: 3,
-        recovering_lanes: Vec::new(),
-        certification_baseline_ms: 0,
-        certification_delay_ms: 0,
-        instances: Vec::new(),
         nodes: vec![node; 4],
-        watchdog: Default::default(),
-        is_measuring: true,
-        problems: Vec::new(),
+        ..build_test_status(NodeId(0), LEDGER_TIME)
     }
 }
