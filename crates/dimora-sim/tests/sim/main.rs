@@ -1,7 +1,6 @@
 //! Scripted scenarios and fixed seeds, on the simulator.
 
 mod disasters;
-mod known_issues;
 mod load;
 mod recovery;
 mod safety;

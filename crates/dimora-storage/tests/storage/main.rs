@@ -8,4 +8,4 @@ mod history;
 mod ids;
 mod log;
 mod script;
-mod snapshot_fetch;
+mod snapshot;

@@ -7,10 +7,9 @@ use dimora_storage::*;
 
 use crate::banks::settlement::settle_transfer;
 use crate::fixture::{Cluster, wait_until};
-use crate::storage::maintenance::FIRST_SEGMENT_NAME;
-use crate::storage::maintenance::shrink_storage;
-use crate::storage::maintenance::start_with_history;
-use crate::storage::maintenance::wait_for_whole_ledger;
+use crate::storage::maintenance::{
+    FIRST_SEGMENT_NAME, shrink_storage, start_with_history, wait_for_whole_ledger,
+};
 use crate::storage::retention::prune_storage;
 
 /// The options can fetch a certificate from the nodes, on a runtime with several threads.

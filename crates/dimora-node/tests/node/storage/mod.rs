@@ -3,5 +3,5 @@
 mod backups;
 mod maintenance;
 mod pruned_history;
-pub mod retention;
+mod retention;
 mod unagreed_blocks;

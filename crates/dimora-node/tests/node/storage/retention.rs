@@ -12,10 +12,9 @@ use crate::banks::settlement::settle_transfer;
 use crate::faulty_disk::DiskFaults;
 use crate::fixture::{Cluster, TEST_TIMEOUT, wait_until};
 use crate::monitoring::endpoints::read_metric;
-use crate::storage::maintenance::FIRST_SEGMENT_NAME;
-use crate::storage::maintenance::shrink_storage;
-use crate::storage::maintenance::start_with_history;
-use crate::storage::maintenance::wait_for_whole_ledger;
+use crate::storage::maintenance::{
+    FIRST_SEGMENT_NAME, shrink_storage, start_with_history, wait_for_whole_ledger,
+};
 
 #[tokio::test]
 async fn sealed_segments_move_to_the_archive() {

@@ -57,7 +57,7 @@ impl Behavior for ColdExecutor {
 }
 
 /// Runs 4 nodes until [`COLD_PERIOD`] has ended. Node 0 is the master's primary.
-pub fn run_cold_nodes(cold_indexes: &[u8], percent: u32) -> Result<Simulation, Violation> {
+fn run_cold_nodes(cold_indexes: &[u8], percent: u32) -> Result<Simulation, Violation> {
     run_cold_cluster(
         SimulationConfig::new(1, 4),
         cold_indexes,
@@ -152,4 +152,12 @@ fn cold_primary_does_not_hand_over_to_equally_cold_nodes() -> TestResult {
         assert_eq!(list_rules(&simulation), []);
     }
     Ok(())
+}
+
+/// A known issue: every quorum needs a cold node's acks, so the two warm nodes cannot serve the load.
+#[test]
+#[should_panic(expected = "banks wait for the cold nodes")]
+fn more_than_f_cold_nodes_keep_no_bank_waiting() {
+    let wait = run_cold_nodes(&[2, 3], 50).unwrap().get_longest_wait();
+    assert!(wait < from_s(5), "banks wait for the cold nodes: {wait:?}");
 }

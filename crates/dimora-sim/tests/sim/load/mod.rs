@@ -2,12 +2,13 @@
 
 mod availability;
 mod bounded_state;
-pub mod cold_executors;
-pub mod full_lanes;
+mod cold_executors;
+mod full_lanes;
 mod held_lanes;
 mod hostile_requests;
 mod lane_isolation;
-pub mod overload;
-pub mod real_clients;
+mod narrow_links;
+mod overload;
+mod real_clients;
 pub mod repair_traffic;
 mod verifiers;

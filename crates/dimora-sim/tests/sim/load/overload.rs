@@ -125,7 +125,7 @@ fn starved_processors_on_all_nodes_replace_at_most_one_primary() -> TestResult {
 }
 
 /// Each node comes to read its messages `delay_s` late, so its peers' clocks seem as far behind.
-pub fn check_late_processors(delay_s: u64) {
+fn check_late_processors(delay_s: u64) {
     let mut simulation = start_simulation(build_config(4)).unwrap();
     simulation.start_load(Load::new(5.0));
     let delay = from_ms(500);
@@ -203,4 +203,11 @@ fn longer_routes_and_slower_syncs_limit_no_load() -> TestResult {
         assert_eq!(simulation.record().refusal_count, refusal_count, "{case}");
     }
     Ok(())
+}
+
+/// A proposal's time has expired when it is read, and the round trip outlasts the lease on the keys.
+#[test]
+#[should_panic(expected = "late processors settle only")]
+fn processors_that_fall_six_seconds_behind_settle_requests() {
+    check_late_processors(6);
 }

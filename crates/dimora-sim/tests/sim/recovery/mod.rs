@@ -5,7 +5,7 @@ mod diagnosis;
 mod empty_disks;
 mod fetch_preemption;
 mod founding;
-pub mod interrupted_recovery;
+mod interrupted_recovery;
 pub mod lane_epochs;
 mod log_damage;
 mod long_gaps;

@@ -130,3 +130,23 @@ fn first_generation_of_the_search_finds_no_violation_and_its_best_trial_replays(
         best.longest_wait
     );
 }
+
+/// A hostile entry node holds a request for 0.8 s, and the primary then stalls within the cooldown's limit.
+#[test]
+#[should_panic(expected = "a dropped request and a stall add up")]
+fn dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound() {
+    for text in [
+        include_str!("../../../trials/drop-fill-stall.json"),
+        include_str!("../../../trials/drop-then-stall.json"),
+        include_str!("../../../trials/drop-fill-four-stalls.json"),
+    ] {
+        let trial: Trial = serde_json::from_str(text).unwrap();
+        let run = trial.run(Checks::Invariants);
+        assert!(run.result.is_ok(), "{:?}", run.result);
+        let wait = run.get_longest_wait();
+        assert!(
+            wait <= trial.get_max_wait(),
+            "a dropped request and a stall add up to {wait:?}"
+        );
+    }
+}

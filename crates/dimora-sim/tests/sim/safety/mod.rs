@@ -3,14 +3,14 @@
 mod coalition;
 mod collusion;
 mod disk_faults;
-pub mod forged_logs;
+mod forged_logs;
 mod hostile_nodes;
 mod index_merges;
 mod key_change;
 mod ledger_time;
 mod procedures;
-pub mod revoked_keys;
-pub mod revoked_locks;
+mod revoked_keys;
+mod revoked_locks;
 pub mod unproven_blocks;
 mod untrusted_copies;
 mod upgrade;

@@ -1,6 +1,6 @@
 //! Locks and commit certificates that need a revoked key prove nothing and stop no view change (T2).
 
-pub mod missed_replacement;
+mod missed_replacement;
 
 use std::sync::{Arc, Mutex};
 

@@ -4,7 +4,7 @@ use dimora_sim::Fault;
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_types::NodeId;
 
-use super::slow_clusters::{list_nodes, start_coarse_cluster};
+use super::fixture::{list_nodes, start_coarse_cluster};
 use crate::support::*;
 
 /// P4 forbids another replacement in the cooldown, so P3 holds only if no backup gets 5 s ahead.

@@ -2,9 +2,11 @@
 
 use dimora_consensus::Event;
 use dimora_sim::adversary::BehaviorSpec;
+use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::{CrashKind, Fault, Simulation};
-use dimora_types::{Height, HeldBatch, InstanceId, NodeId, PeerMessage};
+use dimora_types::{Height, HeldBatch, InstanceId, NodeId, PeerMessage, Rule};
 
+use super::fixture::start_steady_load;
 use crate::support::*;
 
 fn has_complained(simulation: &Simulation, node: NodeId) -> bool {
@@ -71,5 +73,27 @@ fn node_times_a_batch_once_f_plus_one_complaints_name_it() -> TestResult {
             signer_count == committee.weak_quorum()
         );
     }
+    Ok(())
+}
+
+/// Any 2f+1 complaints include one of a correct node that has complained in the earlier view.
+#[test]
+fn node_that_missed_a_replacement_and_an_accuser_do_not_end_the_cooldown() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    simulation.restart_node(NodeId(0), CrashKind::Kill, from_s(2));
+    simulation.run_for(from_s(6))?;
+    simulation.start_fault(Fault::Coalition {
+        members: vec![NodeId(2)],
+        strategy: Strategy {
+            tactics: vec![Tactic::Accuse],
+            terms: Vec::new(),
+        },
+    });
+    let node = simulation.get_master_primary();
+    let pause = simulation.start_fault(Fault::Pause { node });
+    simulation.run_for(from_s(3))?;
+    simulation.stop_fault(pause);
+    simulation.check_progress(from_s(5))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Unreachable)]);
     Ok(())
 }

@@ -136,7 +136,7 @@ fn banks_do_not_wait_for_a_slow_link_beside_late_nodes_that_withhold_votes() -> 
 }
 
 /// The primary hears 2f nodes with itself for `duration`, and so has no median of the clocks.
-pub fn check_silent_accusers_and_dead_link(duration: Duration) -> TestResult {
+fn check_silent_accusers_and_dead_link(duration: Duration) -> TestResult {
     let mut simulation = start_loaded_cluster()?;
     simulation.start_fault(Fault::Hostile {
         node: HOSTILE_NODE,
@@ -162,4 +162,11 @@ pub fn check_silent_accusers_and_dead_link(duration: Duration) -> TestResult {
 #[test]
 fn silent_accusers_and_a_link_that_is_dead_for_seconds_replace_no_primary() -> TestResult {
     check_silent_accusers_and_dead_link(from_s(9))
+}
+
+/// After 10 s too few peers confirm the primary's keys, and it accepts no certificate of a lane.
+#[test]
+#[should_panic(expected = "a dead link replaces the primary")]
+fn silent_accusers_and_a_link_that_stays_dead_replace_no_primary() {
+    check_silent_accusers_and_dead_link(from_s(20)).unwrap();
 }

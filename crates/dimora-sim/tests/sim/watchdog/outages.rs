@@ -3,7 +3,7 @@
 use dimora_sim::{CrashKind, Fault};
 use dimora_types::{NodeId, View};
 
-use super::slow_clusters::{P3_TIMEOUT, start_cluster_in_cooldown};
+use super::fixture::{P3_TIMEOUT, start_cluster_in_cooldown};
 use crate::support::*;
 
 /// Each period with a quorum is shorter than the time that a primary gets to start voting.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_sim::{Fault, Load, Simulation, SimulationConfig, Violation};
 use dimora_types::NodeId;
 
-use super::slow_clusters::{hide_master_votes, list_nodes, start_cluster_in_cooldown};
+use super::fixture::{hide_master_votes, list_nodes, start_cluster_in_cooldown};
 use crate::support::*;
 
 /// Pauses the primary for 3 s in the cooldown. For a second it then reads its messages `delay` late.

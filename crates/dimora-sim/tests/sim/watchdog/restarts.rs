@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use dimora_sim::{CrashKind, DiskDamage, Load, Simulation, Violation};
-use dimora_types::{Rule, View};
+use dimora_sim::adversary::BehaviorSpec;
+use dimora_sim::{CrashKind, DiskDamage, Fault, Load, Simulation, Violation};
+use dimora_types::{NodeId, Rule, View};
 
-use super::slow_clusters::{list_nodes, start_cluster_in_cooldown, start_steady_load};
+use super::fixture::{list_nodes, start_cluster_in_cooldown, start_steady_load};
 use crate::support::*;
 
 const MAX_WAIT: Duration = from_s(5);
@@ -116,4 +117,77 @@ fn primary_that_starts_late_after_a_restart_stays() -> TestResult {
         );
     }
     Ok(())
+}
+
+/// The restarted voters have no excess latency, and refuse the proposals that the slow syncs have delayed.
+#[test]
+fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {
+    for (delay_ms, restart_ms) in [(2100, 8400), (2600, 9400), (3000, 8400)] {
+        let mut simulation = start_steady_load(4)?;
+        let (nodes, delay) = (list_nodes(&simulation), from_ms(delay_ms));
+        let faults: Vec<_> = (nodes.iter())
+            .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
+            .collect();
+        simulation.run_for(from_ms(restart_ms))?;
+        let primary = simulation.get_master_primary();
+        for node in nodes.into_iter().filter(|node| *node != primary) {
+            simulation.restart_node(node, CrashKind::Kill, from_ms(400));
+        }
+        simulation.run_for(from_ms(300))?;
+        for fault in faults {
+            simulation.stop_fault(fault);
+        }
+        simulation.check_progress(from_s(20))?;
+        let rules = list_rules(&simulation);
+        let is_resignation = |rule: &Option<Rule>| *rule == Some(Rule::Resignation);
+        assert!(
+            rules.len() <= 1 && rules.iter().all(is_resignation),
+            "delay_ms {delay_ms}: {rules:?}"
+        );
+    }
+    Ok(())
+}
+
+/// The hostile node has not restarted, so the primary waits for its prepare, which it hides.
+#[test]
+#[should_panic(expected = "correct primaries are replaced beside a hostile node")]
+fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary() {
+    // It depends on the phase of the syncs at the restart.
+    for slow_duration_ms in [8400, 8200, 8500, 8600] {
+        check_restarts_beside_a_hostile_node(from_ms(slow_duration_ms));
+    }
+}
+
+fn check_restarts_beside_a_hostile_node(slow_duration: std::time::Duration) {
+    let mut simulation = start_steady_load(4).unwrap();
+    let (nodes, hostile_node, delay) = (list_nodes(&simulation), NodeId(3), from_s(3));
+    for behavior in [BehaviorSpec::FavorBackups, BehaviorSpec::Accuse] {
+        let node = hostile_node;
+        simulation.start_fault(Fault::Hostile { node, behavior });
+    }
+    for _ in 0..3 {
+        if simulation.get_master_primary() == hostile_node {
+            break;
+        }
+        let faults: Vec<_> = (nodes.iter())
+            .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
+            .collect();
+        simulation.run_for(slow_duration).unwrap();
+        let running_nodes = [simulation.get_master_primary(), hostile_node];
+        for &node in nodes.iter().filter(|node| !running_nodes.contains(node)) {
+            simulation.restart_node(node, CrashKind::Kill, from_ms(400));
+        }
+        simulation.run_for(from_ms(300)).unwrap();
+        for fault in faults {
+            simulation.stop_fault(fault);
+        }
+        simulation.run_for(from_s(13)).unwrap();
+    }
+    let replacements: Vec<_> = (simulation.record().replacements.iter())
+        .filter(|it| it.old_primary != hostile_node && it.rule != Some(Rule::Resignation))
+        .collect();
+    assert!(
+        replacements.len() <= 1,
+        "correct primaries are replaced beside a hostile node: {replacements:?}"
+    );
 }

@@ -1,11 +1,13 @@
 //! P3 and P4 in the cooldown, while hostile nodes make the master depend on one slow node (W3).
 
+use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{Fault, Simulation, Violation};
+use dimora_sim::{Fault, LinkConditions, Simulation, Violation};
 use dimora_types::{NodeId, PeerMessage};
 
-use super::slow_clusters::{
+use super::fixture::{
     P3_TIMEOUT, hide_master_votes, list_nodes, start_cluster_in_cooldown, start_coarse_cluster,
+    start_steady_load,
 };
 use crate::support::*;
 
@@ -52,7 +54,7 @@ impl Behavior for StaySilent {
 
 /// Hands the master over to a silent successor beside a node with a round trip of `round_trip_s`. The successor's
 /// false sync time makes that node's round the quorum's, while the backups await the takeover.
-pub fn check_silent_successor(
+fn check_silent_successor(
     mut simulation: Simulation,
     round_trip_s: u64,
     withholds_view_change: bool,
@@ -89,7 +91,7 @@ fn silent_successor_beside_a_round_trip_of_six_seconds_is_replaced_within_25_s()
 }
 
 /// The paused primary has not complained, so it is the one node that is not in the cooldown.
-pub fn start_coarse_cluster_in_cooldown(requests_per_s: f64) -> Result<Simulation, Violation> {
+fn start_coarse_cluster_in_cooldown(requests_per_s: f64) -> Result<Simulation, Violation> {
     let mut simulation = start_coarse_cluster(4, requests_per_s)?;
     start_cooldown(&mut simulation)?;
     simulation.run_for(from_s(3))?;
@@ -101,4 +103,102 @@ fn silent_successor_is_replaced_within_25_s_despite_a_longer_round_trip_or_a_wit
 -> TestResult {
     check_silent_successor(start_coarse_cluster_in_cooldown(10.0)?, 9, false)?;
     check_silent_successor(start_coarse_cluster_in_cooldown(10.0)?, 6, true)
+}
+
+/// Each follower sees the backups' commits, but gets the master's late and cannot fetch them.
+#[test]
+fn followers_that_fall_behind_in_turn_replace_no_primary() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    let (primary, nodes) = ([simulation.get_master_primary()], list_nodes(&simulation));
+    for follower in [1, 2, 3].map(|index| [NodeId(index)]) {
+        let faults = [(&follower, &nodes[..]), (&primary, &follower[..])].map(|(from, to)| {
+            simulation.start_fault(Fault::Link {
+                sources: from.to_vec(),
+                targets: to.to_vec(),
+                conditions: LinkConditions {
+                    loss_probability: 1.0,
+                    ..LinkConditions::default()
+                },
+            })
+        });
+        // The banks have left the earlier followers, and this one gets no batch from the primary.
+        for node in &nodes {
+            simulation.submit_probe(*node);
+        }
+        simulation.run_for(from_s(9))?;
+        faults.into_iter().for_each(|id| simulation.stop_fault(id));
+        simulation.run_for(from_s(2))?;
+    }
+    assert_eq!(list_rules(&simulation), []);
+    Ok(())
+}
+
+#[test]
+fn hidden_votes_and_a_voter_over_five_seconds_late_replace_at_most_one_primary() -> TestResult {
+    for tactics in [
+        vec![Tactic::Accuse, Tactic::HideMasterVotes],
+        vec![Tactic::HideMasterVotes, Tactic::HideBackupVotes],
+    ] {
+        let mut simulation = start_steady_load(4)?;
+        let nodes = list_nodes(&simulation);
+        simulation.start_fault(Fault::Coalition {
+            members: vec![NodeId(2)],
+            strategy: Strategy {
+                tactics: tactics.clone(),
+                terms: Vec::new(),
+            },
+        });
+        for delay_ms in [900; 7] {
+            simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, delay_ms));
+            simulation.run_for(from_s(1))?;
+        }
+        simulation.run_for(from_s(90))?;
+        let rules = list_rules(&simulation);
+        assert!(rules.len() <= 1, "{tactics:?}: {rules:?}");
+    }
+    Ok(())
+}
+
+/// Hides the hostile node's master votes, and delays a correct node's messages by `delay_s`.
+fn check_late_voter(delay_s: u64, tactic: Tactic) -> Result<Simulation, Violation> {
+    let mut simulation = start_coarse_cluster(4, 30.0)?;
+    let nodes = list_nodes(&simulation);
+    simulation.start_fault(Fault::Coalition {
+        members: vec![NodeId(2)],
+        strategy: Strategy {
+            tactics: vec![Tactic::Accuse, Tactic::HideMasterVotes, tactic],
+            terms: Vec::new(),
+        },
+    });
+    for _ in 0..2 * delay_s {
+        simulation.start_fault(build_link_delay(&[NodeId(3)], &nodes, 500));
+        simulation.run_for(from_s(1))?;
+    }
+    simulation.run_for(from_s(100))?;
+    let rules = list_rules(&simulation);
+    assert!(
+        rules.len() <= 1,
+        "a late voter ends views: {tactic:?}, {rules:?}"
+    );
+    Ok(simulation)
+}
+
+/// A commit takes up to 18 s. With `Starve`, each successor also needs the slow node's view change.
+#[test]
+fn hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary() -> TestResult {
+    for tactic in [Tactic::HideBackupVotes, Tactic::Starve { node_count: 3 }] {
+        let wait = check_late_voter(9, tactic)?.get_longest_wait();
+        assert!(
+            (from_s(9)..from_s(45)).contains(&wait),
+            "{tactic:?}: {wait:?}"
+        );
+    }
+    Ok(())
+}
+
+/// The late node loses its lease on the keys, so the master has no quorum without the hostile node.
+#[test]
+#[should_panic(expected = "a late voter ends views")]
+fn hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary() {
+    check_late_voter(12, Tactic::HideBackupVotes).unwrap();
 }

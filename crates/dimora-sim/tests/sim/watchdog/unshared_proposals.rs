@@ -76,7 +76,7 @@ impl Behavior for KeepView {
 
 /// Replaces the key of the master's primary. One node executes that late, and has accepted further
 /// proposals under the former key. Returns the longest wait, and the rule under which the view ends.
-pub fn replace_key_of_primary(
+fn replace_key_of_primary(
     seed: u64,
     is_hostile: bool,
     is_slow_from_start: bool,
@@ -169,5 +169,18 @@ impl Behavior for WithholdProposals {
             PeerMessage::Complaint { complaint, .. } if complaint.view == View(1) => Verdict::Drop,
             _ => Verdict::Pass,
         }
+    }
+}
+
+/// The slow node takes its delay for a queue on its links, and lengthens its limits.
+#[test]
+#[should_panic(expected = "the primary's new key delays a bank by")]
+fn key_change_of_a_hostile_primary_after_a_slowdown_delays_no_bank_by_5_s() {
+    for seed in 1..=4 {
+        let (wait, _) = replace_key_of_primary(seed, true, false).unwrap();
+        assert!(
+            wait < from_s(5),
+            "seed {seed}: the primary's new key delays a bank by {wait:?}"
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! The checks with which a data directory is opened.
 
 mod file_system;
-pub mod format;
+mod format;
 pub mod identity;
 pub mod owner_key;

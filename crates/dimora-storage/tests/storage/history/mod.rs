@@ -2,8 +2,8 @@
 
 mod large_chunks;
 pub mod losses;
-pub mod migration;
+mod migration;
 mod pruned_rebuild;
-pub mod queries;
+mod queries;
 pub mod read_errors;
 mod write_interval;

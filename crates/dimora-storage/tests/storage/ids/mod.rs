@@ -1,9 +1,9 @@
 //! The logs and indexes of transfer ids.
 
-pub mod id_window;
+mod id_window;
 mod index_model;
 mod index_rebuild;
 mod large_window;
 mod page_repair;
 pub mod permanent_log;
-pub mod time_ordered_ids;
+mod time_ordered_ids;

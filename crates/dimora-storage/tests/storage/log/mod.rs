@@ -5,7 +5,7 @@ mod compaction;
 mod forks;
 mod gaps;
 mod group_commit;
-pub mod headers;
+mod headers;
 mod maintenance;
 mod outcomes;
 mod repair_order;

@@ -181,3 +181,18 @@ fn run_with_real_clients_is_a_function_of_its_seed() -> TestResult {
     assert_eq!(compute_fingerprint()?, compute_fingerprint()?);
     Ok(())
 }
+
+/// The copies of a request wait in stalled connections, and reach several nodes at the same moment.
+#[test]
+#[should_panic(expected = "of the ordered requests are duplicates")]
+fn flapping_partition_orders_few_duplicates() {
+    check_duplicates(&run_flapping_partition(Bottleneck::Execution, CAPACITY_PER_S / 15).unwrap());
+}
+
+/// Executing the backlog takes 2.7 s, and the busiest banks also wait for the others' new requests.
+#[test]
+#[should_panic(expected = "a returning bank waits")]
+fn banks_that_return_with_their_backlog_wait_under_3_s() {
+    let wait = measure_return_of_banks(CAPACITY_PER_S / 3).unwrap();
+    assert!(wait < from_s(3), "a returning bank waits {wait:?}");
+}

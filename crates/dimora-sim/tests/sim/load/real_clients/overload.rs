@@ -38,7 +38,7 @@ pub fn run_overload(
 }
 
 /// The first second, in which the pipeline fills, does not count.
-pub fn check_throughput(simulation: &Simulation, period: Range<Duration>) {
+fn check_throughput(simulation: &Simulation, period: Range<Duration>) {
     let period = period.start + from_s(1)..period.end;
     let duration = period.end - period.start;
     let receipts_per_s = count_receipts(simulation, period) as f64 / duration.as_secs_f64();
@@ -115,4 +115,28 @@ fn waits_are_normal_2_s_after_an_overload() {
     let failures = simulation.record().failed_attempts.iter();
     let failure_count = failures.filter(|it| it.started_at >= start).count();
     assert_eq!(failure_count, 0, "requests after the overload fail");
+}
+
+/// The first 300 ms are acked before the executor's speed is known, so small banks wait just over 1 s once.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn overload_of_batched_transfers_spares_small_banks() {
+    let (simulation, _) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 20).unwrap();
+    check_small_banks(&simulation, from_s(1));
+}
+
+/// A request can wait in the queues of several nodes in turn.
+#[test]
+#[should_panic(expected = "a bank hears of the overload after")]
+fn banks_hear_of_an_overload_within_1_s() {
+    let (simulation, _) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 20).unwrap();
+    let attempts = simulation.record().failed_attempts.iter();
+    let delay = attempts
+        .map(|it| it.failed_at - it.started_at)
+        .max()
+        .unwrap();
+    assert!(
+        delay < from_s(1),
+        "a bank hears of the overload after {delay:?}"
+    );
 }

@@ -20,7 +20,7 @@ use crate::support::*;
 /// certificate for a proposal outside the ledger, from f hostile nodes, the revoked key and f correct
 /// nodes, whose votes are scripted. The first `confirming_count` of those five also confirm its keys.
 /// Returns true if its reply completes a false block certificate.
-pub fn certify_abandoned_proposal(
+fn certify_abandoned_proposal(
     has_executed_replacement: bool,
     is_file_updated: bool,
     confirming_count: u8,
@@ -49,7 +49,7 @@ pub fn certify_abandoned_proposal(
 }
 
 /// Node 6 keeps running, and is cut off from before a key's replacement until `delay` after its revocation.
-pub fn certify_abandoned_proposal_in_a_partition(delay: Duration) -> Result<bool, Violation> {
+fn certify_abandoned_proposal_in_a_partition(delay: Duration) -> Result<bool, Violation> {
     let (mut simulation, _) = start_cluster(build_small_config(15, 7))?;
     let signers = [0, 1, 2, 3, 4].map(|index| simulation.get_identity(NodeId(index)));
     let node = NodeId(6);
@@ -286,4 +286,24 @@ fn node_that_has_missed_a_change_of_keys_prepares_no_batch_on_the_word_of_the_th
             .map(|it| prepare_unchecked_batch(forgery, it).unwrap());
         assert_eq!(results, [true, false, false, false], "{forgery:?}");
     }
+}
+
+/// Known issue: with the f hostile nodes and the thief they are a quorum, which they cannot tell from a true one.
+#[test]
+#[should_panic(expected = "f nodes that have missed the replacement complete a false receipt")]
+fn f_nodes_that_have_missed_the_key_replacement_sign_no_abandoned_proposal() {
+    assert!(
+        !certify_abandoned_proposal(false, false, 4).unwrap(),
+        "f nodes that have missed the replacement complete a false receipt"
+    );
+}
+
+/// Known issue: only `admin submit` lets the lease end before it sends a revocation.
+#[test]
+#[should_panic(expected = "a node within its lease completes a false receipt")]
+fn node_that_is_cut_off_signs_no_abandoned_proposal_within_its_lease() {
+    assert!(
+        !certify_abandoned_proposal_in_a_partition(Duration::ZERO).unwrap(),
+        "a node within its lease completes a false receipt"
+    );
 }

@@ -1,53 +1,14 @@
-//! The open cases of `load/real_clients/`. `journal/send-window.md` has the causes.
+//! Banks that do not retry, beside large requests, a stall or a hostile lane on busy executors.
+//! `journal/send-window.md` has the causes of the expected failures.
 
 use dimora_sim::adversary::BehaviorSpec;
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::{Fault, Load, RealBanks, Simulation};
 use dimora_types::NodeId;
 
+use super::overload::check_small_banks;
 use crate::load::real_clients::fixture::*;
-use crate::load::real_clients::outages::{measure_return_of_banks, run_flapping_partition};
-use crate::load::real_clients::overload::{check_small_banks, run_overload};
 use crate::support::*;
-
-/// The first 300 ms are acked before the executor's speed is known, so small banks wait just over 1 s once.
-#[test]
-#[should_panic(expected = "a small bank waits")]
-fn overload_of_batched_transfers_spares_small_banks() {
-    let (simulation, _) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 20).unwrap();
-    check_small_banks(&simulation, from_s(1));
-}
-
-/// A request can wait in the queues of several nodes in turn.
-#[test]
-#[should_panic(expected = "a bank hears of the overload after")]
-fn banks_hear_of_an_overload_within_1_s() {
-    let (simulation, _) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 20).unwrap();
-    let attempts = simulation.record().failed_attempts.iter();
-    let delay = attempts
-        .map(|it| it.failed_at - it.started_at)
-        .max()
-        .unwrap();
-    assert!(
-        delay < from_s(1),
-        "a bank hears of the overload after {delay:?}"
-    );
-}
-
-/// The copies of a request wait in stalled connections, and reach several nodes at the same moment.
-#[test]
-#[should_panic(expected = "of the ordered requests are duplicates")]
-fn flapping_partition_orders_few_duplicates() {
-    check_duplicates(&run_flapping_partition(Bottleneck::Execution, CAPACITY_PER_S / 15).unwrap());
-}
-
-/// Executing the backlog takes 2.7 s, and the busiest banks also wait for the others' new requests.
-#[test]
-#[should_panic(expected = "a returning bank waits")]
-fn banks_that_return_with_their_backlog_wait_under_3_s() {
-    let wait = measure_return_of_banks(CAPACITY_PER_S / 3).unwrap();
-    assert!(wait < from_s(3), "a returning bank waits {wait:?}");
-}
 
 /// The executors are the bottleneck, and banks do not retry. One more bank signs a hostile lane's requests.
 fn start_banks_without_retries() -> Simulation {

@@ -1,0 +1,316 @@
+//! Entries and evidence from peers that have pruned the blocks.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimora_sim::{Random, SimulatedDisk};
+use dimora_storage::*;
+use dimora_types::*;
+
+use crate::faults::damage::prune_store;
+use crate::faults::device_errors::count_lost_entries;
+use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
+use crate::snapshot::fixture::{
+    FIRST_PEER, LAST_PEER, NODE, Peers, check_installation, create_script, open_store,
+    pass_response,
+};
+
+/// Returns the store of a node that has joined by a snapshot at block 40, after all peers had pruned
+/// their first blocks, and has then executed up to `height` and fetched the older blocks.
+fn join_pruned_peers(peers: &mut Peers, disk: &SimulatedDisk, height: Height) -> Store {
+    prune_store(&peers.store.reader, 3);
+    assert!(peers.fetch_snapshot(disk, &pass_response).unwrap());
+    let (script, oldest_height) = (peers.script, peers.store.reader.get_first_height());
+    let mut store = open_store(script, disk).unwrap();
+    script.advance_store(&mut store, height);
+    peers.advance(height + 1);
+    store.reader.set_oldest_peer_height(Some(oldest_height));
+    let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+    while store.reader.get_first_height() > oldest_height + 1 {
+        if let ScrubStep::Damaged(heights) = maintenance.scrub_next_segment().unwrap() {
+            let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(script));
+            (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
+        }
+    }
+    assert!(store.reader.get_first_height() < 38 && store.reader.is_history_incomplete());
+    store
+}
+
+/// The node's keys are confirmed, and f+1 peers claim the first block of `peers`.
+fn create_history_fetcher(peers: &Peers, reader: &Reader) -> SnapshotFetcher {
+    let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, u64::MAX);
+    fetcher.set_peer_first_height(Some(peers.store.reader.get_first_height()));
+    fetcher
+}
+
+/// Counts the entries that a store at `height` lacks of its own blocks, and requires that it has no wrong one.
+fn count_absent_entries(script: &Script, reader: &Reader, height: Height) -> usize {
+    let accounts = script.model.entries.iter();
+    let entries = accounts.flat_map(|((bank, _), it)| it.iter().map(move |entry| (*bank, entry)));
+    let is_absent = |(bank, entry): &(BankId, &AccountEntry)| {
+        let range = HistoryRange {
+            bank: *bank,
+            currency: entry.currency,
+            first_sequence: entry.sequence,
+            entry_count: 1,
+        };
+        let HistoryPage::Entries(entries) = reader.read_history(&range).unwrap() else {
+            return (reader.get_first_height()..=height).contains(&entry.height);
+        };
+        assert_eq!(entries, [(*entry).clone()]);
+        false
+    };
+    entries.filter(is_absent).count()
+}
+
+fn forge_history(mut response: StateResponse) -> Option<StateResponse> {
+    match &mut response {
+        StateResponse::Chunks { list, .. } => {
+            (list.chunks.iter_mut()).for_each(|chunk| *chunk.last_mut().unwrap() ^= 1);
+            list.max_omitted_height = 0;
+        }
+        StateResponse::Evidence {
+            evidence: Some(evidence),
+            ..
+        } => evidence.view = View(9),
+        _ => {}
+    }
+    Some(response)
+}
+
+fn deny_history(mut response: StateResponse) -> Option<StateResponse> {
+    if let StateResponse::Chunks { list, .. } = &mut response {
+        list.chunks.clear();
+        list.max_omitted_height = 0;
+    }
+    Some(response)
+}
+
+#[test]
+fn node_regains_entries_and_evidence_after_all_peers_have_pruned_block_1() {
+    check_history_fetch(&Script::generate_undated(60, 24), 0);
+    // An upgrade drops the script's evidence from the ledger, since its view has not ended.
+    check_history_fetch(&Script::generate_with_upgrade(60, 24, 3600, 61), 1);
+}
+
+fn check_history_fetch(script: &Script, evidence_count: usize) {
+    let alterations: [fn(StateResponse) -> Option<StateResponse>; 4] =
+        [Some, |_| None, forge_history, deny_history];
+    // At the first height the holes are in the accounts' last chunks, and at the second in complete ones.
+    for (alter, height) in alterations.into_iter().flat_map(|it| [(it, 40), (it, 55)]) {
+        let (mut peers, disk) = (Peers::start(script, 40), SimulatedDisk::default());
+        let store = join_pruned_peers(&mut peers, &disk, height);
+        assert!(count_absent_entries(script, &store.reader, height) > 0);
+        let mut fetcher = create_history_fetcher(&peers, &store.reader);
+        let filter = |peer, response| match peer {
+            FIRST_PEER => alter(response),
+            _ => Some(response),
+        };
+        peers.serve_fetcher(&mut fetcher, 30, &filter).unwrap();
+        assert_eq!(count_absent_entries(script, &store.reader, height), 0);
+        assert!(!store.reader.is_history_incomplete());
+        let expected = (peers.store.reader.read_evidence(View(0), evidence_count)).unwrap();
+        assert_eq!(expected.len(), evidence_count);
+        assert_eq!(store.reader.read_evidence(View(0), 4).unwrap(), expected);
+
+        drop((fetcher, store));
+        disk.lose_power(&mut Random::new(height));
+        let mut store = open_store(script, &disk).unwrap();
+        script.advance_store(&mut store, 60);
+        assert_eq!(count_lost_entries(script, &store.reader), 0);
+        store.executor.write_checkpoint().unwrap();
+        script.verify_disk(&disk).unwrap();
+    }
+}
+
+/// T2: the thief of a replaced key and one hostile node send the same forgery.
+#[test]
+fn history_is_not_taken_while_the_keys_are_unconfirmed() {
+    let script = Script::generate_undated(60, 24);
+    // The lease ends before the first request, or between it and the responses.
+    for step_count in [0, 1] {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+        let absent_count = count_absent_entries(&script, &reader, 45);
+        let mut fetcher = create_history_fetcher(&peers, &reader);
+        let requests = (0..step_count).flat_map(|_| fetcher.poll_requests(peers.now).unwrap());
+        let requests: Vec<_> = requests.collect();
+        assert_eq!(requests.len(), 3 * step_count);
+        fetcher.set_peer_first_height(None);
+        for (peer, request) in requests {
+            let response = peers.serve_request(request).unwrap();
+            (fetcher.handle_response(peer, &forge_history(response).unwrap(), peers.now)).unwrap();
+        }
+        (peers.serve_fetcher(&mut fetcher, 30, &|_, it| forge_history(it))).unwrap();
+        assert_eq!(count_absent_entries(&script, &reader, 45), absent_count);
+
+        fetcher.set_peer_first_height(Some(peers.store.reader.get_first_height()));
+        (peers.serve_fetcher(&mut fetcher, 30, &pass_response)).unwrap();
+        assert_eq!(count_absent_entries(&script, &reader, 45), 0);
+    }
+}
+
+/// T1: an unagreed block may be an abandoned proposal, whose entries f hostile nodes would confirm.
+#[test]
+fn history_is_served_only_once_agreement_covers_the_log() {
+    let script = Script::generate_with_upgrade(60, 24, 3600, 61);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    let absent_count = count_absent_entries(&script, &reader, 45);
+    let mut fetcher = create_history_fetcher(&peers, &reader);
+    for (agreed_height, expected_counts) in [(45, (absent_count, 0)), (46, (0, 1))] {
+        peers.agreed_height = agreed_height;
+        (peers.serve_fetcher(&mut fetcher, 90, &pass_response)).unwrap();
+        let evidence_count = reader.read_evidence(View(0), 4).unwrap().len();
+        let absent_count = count_absent_entries(&script, &reader, 45);
+        assert_eq!((absent_count, evidence_count), expected_counts);
+    }
+}
+
+/// The false claim also keeps the node from the last of the older blocks that the correct peers have.
+#[test]
+fn false_claim_of_block_1_does_not_keep_the_history_from_a_node() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    reader.set_oldest_peer_height(Some(1));
+    let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, u64::MAX);
+    for (peer_first_height, is_incomplete) in [(1, true), (2, false)] {
+        fetcher.set_peer_first_height(Some(peer_first_height));
+        (peers.serve_fetcher(&mut fetcher, 30, &pass_response)).unwrap();
+        assert_eq!(reader.is_history_incomplete(), is_incomplete);
+    }
+    assert_eq!(count_absent_entries(&script, &reader, 45), 0);
+}
+
+/// A known issue: the claim looks like that of a correct peer that is slow.
+#[test]
+#[should_panic(expected = "the node waits for blocks that no peer has")]
+fn false_claim_of_block_1_does_not_keep_a_node_waiting_for_it() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    let mut fetcher = create_history_fetcher(&peers, &reader);
+    (peers.serve_fetcher(&mut fetcher, 30, &pass_response)).unwrap();
+    assert!(reader.has_pruned() && !reader.is_history_incomplete());
+    reader.set_oldest_peer_height(Some(1));
+    (peers.serve_fetcher(&mut fetcher, 600, &pass_response)).unwrap();
+    assert!(
+        reader.has_pruned(),
+        "the node waits for blocks that no peer has"
+    );
+}
+
+/// A known issue: peers that prune their log within one such build make the node fetch one snapshot after the other.
+#[test]
+#[should_panic(expected = "the snapshot has built the whole index again")]
+fn second_snapshot_keeps_the_index_of_the_first() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    let mut peers = Peers::start(&script, 40);
+    peers.report.is_next_block_unavailable = true;
+    let runs = [40, 45].map(|height| {
+        peers.advance(height);
+        peers.now += Duration::from_secs(60);
+        peers.server.expire_offers(peers.now);
+        assert!(peers.fetch_snapshot(&disk, &pass_response).unwrap());
+        // With another seed, no new file equals an old one.
+        let options = StoreOptions {
+            seed: height.into(),
+            ..create_options()
+        };
+        let mut store = Store::open(Arc::new(disk.clone()), &script.cluster.file, options).unwrap();
+        assert_eq!(store.executor.ledger().height(), height);
+        store.executor.write_checkpoint().unwrap();
+        let mut names = list_files(&disk, ".run");
+        names.retain(|name| name.starts_with("permanent-"));
+        assert!(!names.is_empty());
+        Vec::from_iter(names.iter().map(|name| read_file(&disk, name)))
+    });
+    assert!(
+        runs[0].iter().any(|run| runs[1].contains(run)),
+        "the snapshot has built the whole index again"
+    );
+}
+
+/// T3: the pass has already visited the account, so the hole would count as pruned.
+#[test]
+fn loss_during_a_fetch_of_the_history_stays_recorded() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let store = join_pruned_peers(&mut peers, &disk, 40);
+    let reader = &store.reader;
+    // The first pass ends beside silent peers, and writes what they have sent of the first account.
+    let mut fetcher = create_history_fetcher(&peers, reader);
+    let first_bank = Cell::new(None);
+    let pass_first_bank = |_, response: StateResponse| {
+        let StateResponse::Chunks { range, .. } = &response else {
+            return Some(response);
+        };
+        first_bank.set(first_bank.get().or(Some(range.bank)));
+        (first_bank.get() == Some(range.bank)).then_some(response)
+    };
+    (peers.serve_fetcher(&mut fetcher, 60, &pass_first_bank)).unwrap();
+    let is_history_run = |name: &String| name.starts_with("history-");
+    let run_name = list_files(&disk, ".run").into_iter().find(is_history_run);
+
+    let mut fetcher = create_history_fetcher(&peers, reader);
+    let poll_requests = |_| fetcher.poll_requests(peers.now).unwrap();
+    let requests = (0..100)
+        .map(poll_requests)
+        .find(|it| !it.is_empty())
+        .unwrap();
+    flip_bit(&disk, &run_name.unwrap(), 100);
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+    assert!(reader.get_damage_count() > 0);
+    for (peer, request) in requests {
+        let response = peers.serve_request(request).unwrap();
+        fetcher.handle_response(peer, &response, peers.now).unwrap();
+    }
+    (peers.serve_fetcher(&mut fetcher, 60, &pass_response)).unwrap();
+    assert!(!reader.is_history_incomplete());
+    assert_eq!(count_absent_entries(&script, reader, 40), 0);
+}
+
+/// T1
+#[test]
+fn history_that_only_one_peer_sends_is_neither_stored_nor_taken_for_pruned() {
+    let script = Script::generate_undated(60, 24);
+    for alter in [forge_history, deny_history] {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+        let absent_count = count_absent_entries(&script, &reader, 45);
+        let mut fetcher = create_history_fetcher(&peers, &reader);
+        let filter = |peer, response| match peer {
+            FIRST_PEER => alter(response),
+            LAST_PEER => Some(response),
+            _ => None,
+        };
+        peers.serve_fetcher(&mut fetcher, 120, &filter).unwrap();
+        assert_eq!(count_absent_entries(&script, &reader, 45), absent_count);
+        assert!(reader.is_history_incomplete());
+    }
+}
+
+#[test]
+fn pruning_node_that_has_lost_its_checkpoint_fetches_a_snapshot_once_no_peer_has_the_blocks() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    prune_store(&script.open_store(&disk).unwrap().reader, 2);
+    for name in ["checkpoint", "checkpoint.copy"] {
+        flip_bit(&disk, name, 100);
+    }
+    let mut peers = Peers::start(&script, 40);
+    let reader = script.open_store(&disk).unwrap().reader;
+    let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, 4 << 30);
+    for (oldest_peer_height, is_expected) in [(1, false), (20, true)] {
+        reader.set_oldest_peer_height(Some(oldest_peer_height));
+        let is_complete = peers
+            .serve_fetcher(&mut fetcher, 80, &pass_response)
+            .unwrap();
+        assert_eq!(is_complete, is_expected);
+    }
+    drop((reader, fetcher));
+    check_installation(&script, &disk, 40);
+}
