@@ -5,9 +5,7 @@
 
 use std::time::Duration;
 
-/// The watchdog is polled every 25 ms, so a longer gap between calls is a pause of this node. A
-/// gap counts up to this limit, so that an overloaded node still complains (W5).
-const MAX_STEP: Duration = Duration::from_millis(150);
+use crate::limits::MAX_POLL_INTERVAL;
 
 pub struct ObservationClock {
     last_call_at: Duration,
@@ -28,7 +26,7 @@ impl ObservationClock {
     /// Returns the observation time at the monotonic time `now`.
     pub fn get_time(&self, now: Duration) -> Duration {
         if self.is_running {
-            self.time + now.saturating_sub(self.last_call_at).min(MAX_STEP)
+            self.time + now.saturating_sub(self.last_call_at).min(MAX_POLL_INTERVAL)
         } else {
             self.time
         }

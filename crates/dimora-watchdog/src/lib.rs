@@ -24,5 +24,6 @@ pub use conditions::{Conditions, Latencies};
 pub use config::WatchdogConfig;
 pub use evidence_file::EvidenceFile;
 pub use explain::explain_verdict;
+pub use measurements::late_time::LateTime;
 pub use verdict::{EvidenceError, Verdict, Witness, is_violation, verify_evidence};
 pub use watchdog::Watchdog;

@@ -38,6 +38,10 @@ pub const CATCH_UP_LAG: Duration = Duration::from_secs(2);
 /// For this long after a replacement on complaints, the limits for the cooldown apply (P4).
 pub const COOLDOWN: Duration = Duration::from_secs(600);
 
+/// The watchdog is polled every 25 ms, so a longer gap between calls is a pause of this node. A
+/// gap counts up to this limit, so that an overloaded node still complains (W5).
+pub const MAX_POLL_INTERVAL: Duration = Duration::from_millis(150);
+
 /// The fixed limits suit a quorum whose round trip and two syncs take at most this long.
 pub const NOMINAL_ROUND: Duration = Duration::from_millis(200);
 /// The longest round trip and the longest sync that lengthen a limit. A slower node cannot vote.

@@ -15,7 +15,7 @@ mod observations;
 mod persistence;
 mod proofs;
 mod resignation;
-mod slow_execution;
+mod self_handover;
 #[cfg(test)]
 mod tests;
 
@@ -40,7 +40,7 @@ use endorsements::Endorsements;
 
 use master_stall::MasterStall;
 use proofs::Proofs;
-use slow_execution::SlowExecution;
+use self_handover::SelfHandover;
 
 pub struct Replacement {
     watchdog: Watchdog,
@@ -48,7 +48,7 @@ pub struct Replacement {
     proofs: Proofs,
     endorsements: Endorsements,
     master_stall: MasterStall,
-    slow_execution: SlowExecution,
+    self_handover: SelfHandover,
 
     /// For each instance, heights that the master has committed and that instance has not.
     backup_lags: Vec<ConditionTimer<Vec<Height>>>,
@@ -70,7 +70,7 @@ impl Replacement {
             proofs: Proofs::default(),
             endorsements: Endorsements::default(),
             master_stall: MasterStall::new(node_count),
-            slow_execution: SlowExecution::default(),
+            self_handover: SelfHandover::default(),
 
             backup_lags: vec![ConditionTimer::default(); env.committee.instance_count()],
             unproven_timer: ConditionTimer::default(),
@@ -222,7 +222,7 @@ impl Replacement {
         if agreement.get_view() == previous_view {
             return Notices::none();
         }
-        self.slow_execution.record_view(env);
+        self.self_handover.record_view(env);
         let cause = self.proofs.take_cause(previous_view);
         let finding = self.complaints.find_own_finding(env, previous_view);
         let notices = self

@@ -31,7 +31,8 @@ impl Replica {
         self.replacement.hand_over_if_slow(
             &self.env,
             &self.execution,
-            self.committer.durable_height(),
+            &self.committer,
+            &self.peers,
             &mut self.agreement,
             &mut self.outbox,
         );

@@ -16,6 +16,7 @@ mod outages;
 mod pauses;
 mod resignations;
 mod restarts;
+mod self_handover;
 mod slow_disks;
 pub mod slow_links;
 mod slow_primaries;

@@ -1,0 +1,68 @@
+//! A correct primary whose group commits are slow, but within the margin of `lag`, hands over by itself.
+
+use dimora_sim::{CrashKind, Fault, Simulation};
+use dimora_types::{NodeId, Rule};
+
+use super::fixture::start_steady_load;
+use crate::support::*;
+
+fn slow_disks(simulation: &mut Simulation, node_indexes: &[u8], delay_ms: u64) {
+    for node in node_indexes.iter().copied().map(NodeId) {
+        let delay = from_ms(delay_ms);
+        simulation.start_fault(Fault::SlowDisk { node, delay });
+    }
+}
+
+#[test]
+fn primary_with_slow_group_commits_hands_over_and_its_successor_does_not() -> TestResult {
+    let mut simulation = start_steady_load(7)?;
+    slow_disks(&mut simulation, &[0], 70);
+    simulation.run_for(from_s(3))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
+    simulation.heal_benign_faults();
+    slow_disks(&mut simulation, &[1], 70);
+    simulation.run_for(from_s(10))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
+    assert!(simulation.get_longest_wait() < from_s(1));
+    Ok(())
+}
+
+#[test]
+fn primary_stays_unless_a_quorum_of_its_peers_is_much_faster() -> TestResult {
+    for (node_indexes, delay_ms) in [(&[0][..], 20), (&[0, 2], 70), (&[0, 1, 2, 3], 70)] {
+        let mut simulation = start_steady_load(4)?;
+        slow_disks(&mut simulation, node_indexes, delay_ms);
+        simulation.run_for(from_s(10))?;
+        assert_eq!(list_rules(&simulation), [], "node_indexes {node_indexes:?}");
+    }
+    let mut simulation = start_steady_load(4)?;
+    simulation.crash_node(NodeId(1), CrashKind::Kill);
+    slow_disks(&mut simulation, &[0], 70);
+    simulation.run_for(from_s(10))?;
+    assert_eq!(list_rules(&simulation), []);
+    Ok(())
+}
+
+#[test]
+fn pause_of_the_primary_causes_no_handover() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    // The pause is likely to begin during a group commit, which then seems to take as long.
+    slow_disks(&mut simulation, &[0], 20);
+    let pause = simulation.start_fault(Fault::Pause { node: NodeId(0) });
+    simulation.run_for(from_s(1))?;
+    simulation.stop_fault(pause);
+    simulation.run_for(from_s(5))?;
+    assert_eq!(list_rules(&simulation), []);
+    Ok(())
+}
+
+#[test]
+fn false_sync_times_of_f_nodes_cause_no_handover() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    simulation.mark_faulty(NodeId(1));
+    add_behavior(&simulation, NodeId(1), AlterProgress(|it| it.sync_ms = 0));
+    slow_disks(&mut simulation, &[0, 1, 2, 3], 70);
+    simulation.run_for(from_s(10))?;
+    assert_eq!(list_rules(&simulation), []);
+    Ok(())
+}
