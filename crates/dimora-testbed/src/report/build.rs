@@ -42,6 +42,7 @@ impl Report {
             .load_duration()
             .as_secs_f64()
             .max(convert_to_s(receipt_span_us));
+        let latencies_us = measured.iter().map(|(_, it)| it.latency_us());
         let transfers = count_transfers(history);
         let worst_banks = list_worst_banks(&measured);
         let lateness_us = history
@@ -56,7 +57,8 @@ impl Report {
             saved_per_s: ((transfers.settled + transfers.rejected) as f64 / duration_s).round(),
             signed_requests_per_s: (receipt_times_us.len() as f64 / duration_s).round(),
             transfers,
-            latency_ms: Latency::measure(measured.iter().map(|(_, it)| it.latency_us())),
+            latency_ms: Latency::measure(latencies_us.clone()),
+            latency_histogram: latency::build_histogram(latencies_us),
             worst_bank: worst_banks.first().copied().unwrap_or_default(),
             replacements: list_view_ends(ViewEndKind::Replacement),
             handovers: list_view_ends(ViewEndKind::Handover),

@@ -1,6 +1,8 @@
 //! Exact percentiles, overall and per second. An unanswered or refused request counts with the
 //! time for which its bank waited.
 
+use std::collections::BTreeMap;
+
 use dimora_types::BankId;
 use serde::Serialize;
 
@@ -25,6 +27,16 @@ impl Latency {
         });
         Self { p50, p99, max }
     }
+}
+
+/// Returns the number of samples by their whole milliseconds. Unlike percentiles, the counts of several
+/// machines can be added.
+pub(super) fn build_histogram(samples_us: impl IntoIterator<Item = u64>) -> BTreeMap<u64, u64> {
+    let mut counts = BTreeMap::new();
+    for sample_us in samples_us {
+        *counts.entry(sample_us / 1000).or_default() += 1;
+    }
+    counts
 }
 
 pub(super) fn build_timeline(
@@ -83,5 +95,11 @@ mod tests {
             }
         );
         assert_eq!(Latency::measure([]), Latency::default());
+    }
+
+    #[test]
+    fn histogram_counts_the_samples_of_each_whole_millisecond() {
+        let histogram = build_histogram([999, 250_000, 250_999, 1000]);
+        assert_eq!(histogram, [(0, 1), (1, 1), (250, 2)].into());
     }
 }

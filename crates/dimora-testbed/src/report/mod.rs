@@ -11,6 +11,8 @@ mod summary;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use dimora_types::{ReplicaStatus, Rule, ViewEndKind};
 use serde::Serialize;
 
@@ -58,6 +60,8 @@ pub struct Report {
     pub generator_threads: Vec<ThreadUsage>,
     /// `None` unless the links carry real packets.
     pub forwarder: Option<ForwarderReport>,
+    /// The number of the requests of `latency_ms`, by their whole milliseconds.
+    pub latency_histogram: BTreeMap<u64, u64>,
 }
 
 #[derive(Debug, Serialize)]
