@@ -261,3 +261,8 @@ The primary, node 0, now verified 157 batches/s against its neighbours' 443 to 5
 
 **What stands in the way** on such machines is stolen time in more than f of them, and a primary among those. That this last row is slower than the fifth is in line with the stolen time, but no run separates it from the code in between.
 A primary that hands over when its proposals trail the backups' would gain about 70 ms here, and is not built. Above the capacity, healthy lanes still stop at the 12 MiB of pending requests.
+
+## The code or the machines
+
+**The questions.** Is main slower than 2eb2549 when the two alternate on one set of machines, with one Zipf distribution over all banks? Which of the intervals
+shortens the six steps at 250,000/s, and does a larger lane budget raise the capacity? One host cannot offer these rates to 13 nodes.
