@@ -35,9 +35,6 @@ pub struct Config {
     /// The time between two proposals otherwise, if it is longer. Each of the master's costs every node
     /// up to two vote vectors, a block and a reply (journal/fewer-votes.md).
     pub steady_proposal_interval: Duration,
-    /// From this rate of signed requests in all lanes, the master proposes once per `proposal_interval`.
-    /// Agreement is then a small part of a node's work (journal/where-the-time-goes.md).
-    pub peak_requests_per_s: u64,
     /// The period of the watchdog and of the checks for missing data.
     pub tick_interval: Duration,
     /// The period of progress announcements.
@@ -78,7 +75,6 @@ impl Default for Config {
             batch_interval: Duration::from_millis(4),
             proposal_interval: Duration::from_millis(10),
             steady_proposal_interval: Duration::from_millis(20),
-            peak_requests_per_s: 100_000,
             tick_interval: Duration::from_millis(25),
             progress_interval: Duration::from_millis(50),
             heartbeat_interval: Duration::from_secs(1),

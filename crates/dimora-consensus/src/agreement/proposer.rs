@@ -26,8 +26,6 @@ pub struct ProposalPacing {
     pub master_interval: Duration,
     /// How long a proposal will wait for its group commit.
     pub sync_duration: Duration,
-    /// The signed requests per second in the last blocks.
-    pub requests_per_s: u64,
 }
 
 pub struct Proposer {
@@ -159,9 +157,7 @@ impl Proposer {
 /// Returns the time between two proposals of instance `id`.
 fn get_interval(env: &Environment, id: InstanceId, pacing: ProposalPacing) -> Duration {
     let mut interval = env.config.proposal_interval;
-    let is_master_at_peak =
-        id.is_master() && pacing.requests_per_s >= env.config.peak_requests_per_s;
-    if !env.are_heartbeats_requested && !is_master_at_peak {
+    if !env.are_heartbeats_requested {
         interval = interval.max(env.config.steady_proposal_interval);
     }
     if id.is_master() {
@@ -208,25 +204,5 @@ mod tests {
         env.are_heartbeats_requested = true;
         assert_eq!(get_intervals(&env, 0), [from_ms(10), from_ms(10)]);
         assert_eq!(get_intervals(&env, 50), [from_ms(50), from_ms(10)]);
-    }
-
-    #[test]
-    fn peak_rate_speeds_up_only_the_master_and_not_after_a_late_commit() {
-        let env = create_environment(NodeId(0), 4);
-        let peak_per_s = env.config.peak_requests_per_s;
-        for (requests_per_s, master_interval_ms, expected_ms) in [
-            (peak_per_s - 1, 0, [20, 20]),
-            (peak_per_s, 0, [10, 20]),
-            (peak_per_s, 50, [50, 20]),
-        ] {
-            let pacing = ProposalPacing {
-                requests_per_s,
-                master_interval: from_ms(master_interval_ms),
-                ..ProposalPacing::default()
-            };
-            let ids = [InstanceId::MASTER, InstanceId(1)];
-            let intervals = ids.map(|id| get_interval(&env, id, pacing));
-            assert_eq!(intervals, expected_ms.map(from_ms));
-        }
     }
 }

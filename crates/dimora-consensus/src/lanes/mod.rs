@@ -166,10 +166,6 @@ impl Lanes {
         self.ack_pacer.own_share()
     }
 
-    pub fn get_request_rate(&self) -> u64 {
-        self.verifier.get_request_rate()
-    }
-
     /// Sets how much of each lane this node acks until the next tick.
     pub fn pace_acks(&mut self, env: &Environment, backlog: Backlog) {
         self.ack_pacer.update_limits(env, backlog, &mut self.lanes);

@@ -40,7 +40,6 @@ impl Replica {
             has_unchecked_vote_vectors: self.inbox.has_unchecked(),
             master_interval: self.replacement.get_proposal_interval(),
             sync_duration: self.committer.get_lasting_duration(),
-            requests_per_s: self.lanes.get_request_rate(),
         }
     }
 

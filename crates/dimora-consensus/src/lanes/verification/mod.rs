@@ -109,11 +109,6 @@ impl Verifier {
         (self.lane_rates).record_block(block.height(), time, request_counts);
     }
 
-    /// Returns the signed requests per second of all lanes. Each lane's rate is rounded down to thousands.
-    pub fn get_request_rate(&self) -> u64 {
-        1000 * self.lane_rates.rates().iter().sum::<u64>()
-    }
-
     pub fn assign_duties(
         &mut self,
         env: &Environment,
