@@ -18,6 +18,14 @@ const BLOCK_COUNT: usize = 80;
 const BANK_COUNT: u32 = 3;
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Variant {
+    UniformIds,
+    MixedIds,
+    /// Has mixed ids too. The open reservations make the store write pages between checkpoints.
+    PrefetchesAndPageFlushes,
+}
+
 struct ExpectedBlock {
     block: Arc<Block>,
     outcomes: Vec<Outcome>,
@@ -94,14 +102,29 @@ fn generate_blocks(
     blocks
 }
 
+/// Prefetches the keys of past and future requests at random times, as a hostile peer can.
+fn prefetch_random_keys(preparer: &BlockPreparer, blocks: &[ExpectedBlock], random: &mut Random) {
+    for _ in 0..random.choose_value(&[0, 1, 12]) {
+        for request in blocks[random.draw_index(blocks.len())].block.requests() {
+            let keys = list_request_keys(request);
+            preparer.prefetch_keys(IdLogKind::Window, &keys.window_keys);
+            preparer.prefetch_keys(IdLogKind::Permanent, &keys.permanent_keys);
+        }
+    }
+    if random.draw_bool(0.1) {
+        preparer.expire_prefetched_keys();
+    }
+}
+
 /// Opens the store with random limits, executes up to 20 blocks, and returns the last height.
 fn execute_blocks(
     disk: &SimulatedDisk,
     cluster: &TestCluster,
     blocks: &[ExpectedBlock],
+    variant: Variant,
     random: &mut Random,
 ) -> Result<Height, StorageError> {
-    let options = StoreOptions {
+    let mut options = StoreOptions {
         seed: random.draw_u64().into(),
         uses_threads: random.draw_bool(0.5),
         segment_bytes: 200_000,
@@ -111,6 +134,9 @@ fn execute_blocks(
         startup_verification_bytes: random.choose_value(&[0, 1 << 30]),
         ..StoreOptions::default()
     };
+    if variant == Variant::PrefetchesAndPageFlushes {
+        options.checkpoint_pending_count = random.choose_value(&[1, 20]);
+    }
     let mut store = Store::open(Arc::new(disk.clone()), &cluster.file, options)?;
     let height = store.executor.ledger().height() as usize;
     if height > 0 {
@@ -129,6 +155,9 @@ fn execute_blocks(
             blocks: vec![expected.block.clone()],
             ..GroupCommit::default()
         })?;
+        if variant == Variant::PrefetchesAndPageFlushes {
+            prefetch_random_keys(&preparer, blocks, random);
+        }
         let next = blocks.get(index + 1);
         preparations.extend(next.map(|it| preparer.prepare_block(&it.block)));
         let mut preparation = preparations
@@ -195,14 +224,14 @@ fn copy_backup(disk: SimulatedDisk, cluster: &TestCluster, scope: BackupScope) -
     target
 }
 
-fn check_seed(seed: u64, has_mixed_ids: bool) {
+fn check_seed(seed: u64, variant: Variant) {
     println!("seed {seed}");
     let random = &mut Random::new(seed);
     let cluster = TestCluster::from_spec(ClusterSpec {
         id_window_s: random.choose_value(&[2, 10, 40, 3600]),
         ..TestCluster::build_spec(4, BANK_COUNT)
     });
-    let blocks = generate_blocks(&cluster, has_mixed_ids, random);
+    let blocks = generate_blocks(&cluster, variant != Variant::UniformIds, random);
     let mut disk = SimulatedDisk::default();
     let mut height = 0;
     // Without block 1 only a peer can replace a page, and a backup leaves out damaged ones.
@@ -215,7 +244,7 @@ fn check_seed(seed: u64, has_mixed_ids: bool) {
         if random.draw_bool(0.5) {
             disk.schedule_failure(random.draw_range(0..=1500));
         }
-        let result = execute_blocks(&disk, &cluster, &blocks, random);
+        let result = execute_blocks(&disk, &cluster, &blocks, variant, random);
         let is_backup_due =
             uses_backups && result.is_ok() && !disk.has_failed() && random.draw_bool(0.3);
         match result {
@@ -239,10 +268,15 @@ fn check_seed(seed: u64, has_mixed_ids: bool) {
 
 #[test]
 fn outcomes_match_the_model_after_restarts_power_losses_and_damage() {
-    (0..SEED_COUNT).for_each(|seed| check_seed(seed, false));
+    (0..SEED_COUNT).for_each(|seed| check_seed(seed, Variant::UniformIds));
 }
 
 #[test]
 fn outcomes_match_the_model_with_time_ordered_and_random_ids() {
-    (0..SEED_COUNT).for_each(|seed| check_seed(seed, true));
+    (0..SEED_COUNT).for_each(|seed| check_seed(seed, Variant::MixedIds));
+}
+
+#[test]
+fn outcomes_match_the_model_with_arbitrary_prefetches_and_pages_written_between_checkpoints() {
+    (0..SEED_COUNT).for_each(|seed| check_seed(seed, Variant::PrefetchesAndPageFlushes));
 }
