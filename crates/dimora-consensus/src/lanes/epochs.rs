@@ -5,9 +5,10 @@
 //! from the conflicting acks. An epoch also frees a lane that too many repaired nodes do not ack
 //! yet, since its origin is above all their floors.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_types::NodeId;
+use dimora_types::{NodeId, SignedVoteVector};
 
 use super::{Lane, Lanes};
 use crate::environment::Environment;
@@ -21,10 +22,14 @@ const FORK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Lanes {
     /// Acks and certifies the origins of the epochs that their owners ask for.
+    ///
+    /// A lane's certificate may be sent during a group commit (L2). So this node's own ack counts only
+    /// in `durable_vote_vector`, whereas `peers` holds its newest one from the moment of signing.
     pub fn advance_epochs(
         &mut self,
         env: &Environment,
         peers: &Peers,
+        durable_vote_vector: Option<&Arc<SignedVoteVector>>,
         outbox: &mut Outbox,
     ) -> Notices {
         let is_own_epoch_over = self.check_own_epoch(env, peers);
@@ -38,7 +43,14 @@ impl Lanes {
             if is_requested && env.is_voting() && lane.ack_next_origin() {
                 outbox.request_vote_vector();
             }
-            lane.certify_next_origin(peers.get_vote_vectors(), &env.committee);
+            let durable_vote_vectors = peers.get_vote_vectors().filter_map(|vote_vector| {
+                if vote_vector.signer() == env.node {
+                    durable_vote_vector
+                } else {
+                    Some(vote_vector)
+                }
+            });
+            lane.certify_next_origin(durable_vote_vectors, &env.committee);
             if lane.is_epoch_ending(peers.get_vote_vectors(), &env.committee) {
                 notices.push(Notice::EpochEnding(owner));
             }

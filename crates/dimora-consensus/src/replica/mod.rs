@@ -81,6 +81,8 @@ pub struct Replica {
     tick_sequence: u64,
     /// The vote vector in the group commit that is in flight.
     unsynced_vote_vector: Option<Arc<SignedVoteVector>>,
+    /// This node's vote vector before the newest one, which has replaced it in `peers`. It is durable.
+    previous_vote_vector: Option<Arc<SignedVoteVector>>,
     /// The lowest block on the disk, as the driver has reported it.
     first_block_height: Height,
 }

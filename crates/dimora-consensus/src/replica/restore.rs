@@ -81,6 +81,7 @@ impl Replica {
             needs_advance: true,
             tick_sequence: 0,
             unsynced_vote_vector: None,
+            previous_vote_vector: None,
             first_block_height: 0,
             peers,
             env,

@@ -65,7 +65,15 @@ impl Replica {
     }
 
     fn advance_epochs(&mut self) {
-        let notices = (self.lanes).advance_epochs(&self.env, &self.peers, &mut self.outbox);
+        let Self {
+            env, peers, outbox, ..
+        } = self;
+        let durable_vote_vector = if self.unsynced_vote_vector.is_some() {
+            self.previous_vote_vector.as_ref()
+        } else {
+            peers[env.node].vote_vector()
+        };
+        let notices = (self.lanes).advance_epochs(env, peers, durable_vote_vector, outbox);
         self.dispatch(notices);
     }
 

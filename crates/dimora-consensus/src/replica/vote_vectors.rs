@@ -86,6 +86,7 @@ impl Replica {
         (self.recipients).send_vote_vector(env, &vote_vector, &self.peers, outbox);
         self.restart_timer(Timer::VoteVectorRepeat);
         self.agreement.record_votes(&vote_vector);
+        self.previous_vote_vector = self.peers[self.env.node].vote_vector().cloned();
         self.peers.record_vote_vector(vote_vector.clone());
         self.unsynced_vote_vector = Some(vote_vector.clone());
         self.needs_advance = true;

@@ -10,6 +10,7 @@ mod retention;
 mod rollback;
 mod signatures;
 mod tables;
+mod unsynced_votes;
 
 pub(crate) use attack::AttackMonitor;
 pub(crate) use evidence::ViewEndings;
@@ -19,3 +20,4 @@ pub(crate) use retention::{NodeSample, check_depth, check_memory, check_retentio
 pub(crate) use rollback::UnnoticedLoss;
 pub(crate) use signatures::SignedMessages;
 pub(crate) use tables::check_table_sizes;
+pub(crate) use unsynced_votes::UnsyncedVotes;

@@ -161,6 +161,7 @@ impl Simulation {
                 for block in writes.blocks.iter().filter(|_| is_correct) {
                     self.check_stored_block(block)?;
                 }
+                (self.get_process(host).unsynced_votes).start_commit(&writes.journal_records);
                 let latency = self.config.disk_latency;
                 let byte_count: usize = writes.batches.iter().map(|it| it.payload_bytes()).sum();
                 let transfer_time = self.config.disk_time_per_byte * byte_count as u32;
@@ -275,6 +276,7 @@ impl Simulation {
         if let Err(error) = self.get_process(host).writer.commit(writes) {
             return self.handle_storage_error(host, &error);
         }
+        self.get_process(host).unsynced_votes.finish_commit();
         if let Some(block) = writes.blocks.last() {
             self.hosts[host].durable_height = block.height();
         }

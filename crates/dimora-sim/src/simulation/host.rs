@@ -15,7 +15,7 @@ use dimora_types::{
 
 use super::real_banks::{NodeService, ServiceTask};
 use crate::adversary::{Adversary, AdversaryHandle};
-use crate::checker::{SignedMessages, UnnoticedLoss};
+use crate::checker::{SignedMessages, UnnoticedLoss, UnsyncedVotes};
 use crate::disk::{DiskImage, SimulatedDisk};
 use crate::fault::CrashKind;
 
@@ -99,6 +99,7 @@ pub struct Process {
     /// The senders of the messages that the core has read under old keys since its last poll.
     pub senders_under_old_keys: BTreeSet<NodeId>,
     pub writer: LogWriter,
+    pub unsynced_votes: UnsyncedVotes,
     pub executor: Executor,
     pub reader: Reader,
     pub maintenance: Maintenance,

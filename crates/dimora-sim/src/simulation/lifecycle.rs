@@ -14,7 +14,7 @@ use super::maintenance::MAINTENANCE_INTERVAL;
 use super::messaging::CONNECTION_TIMEOUT;
 use super::{Simulation, Step};
 use crate::adversary::Adversary;
-use crate::checker::UnnoticedLoss;
+use crate::checker::{UnnoticedLoss, UnsyncedVotes};
 use crate::disk::{DiskImage, SimulatedDisk};
 use crate::fault::{CrashKind, DiskDamage};
 use crate::violation::{CheckResult, Property, require};
@@ -243,6 +243,7 @@ impl Simulation {
             Err(error) => return self.handle_storage_error(index, &error),
         };
         self.check_recovered_state(index, &recovered)?;
+        let unsynced_votes = UnsyncedVotes::new(node, &recovered.journal_records);
         if !self.hosts[index].is_faulty {
             self.history.check_state(node, executor.ledger())?;
         }
@@ -288,6 +289,7 @@ impl Simulation {
             maintenance,
             started_at: self.now,
             next_poll: Duration::MAX,
+            unsynced_votes,
             senders_under_old_keys: Default::default(),
             executor_busy_until: self.now,
             connected_peers: vec![false; self.committee.node_count()],

@@ -26,6 +26,9 @@ impl Simulation {
     pub(super) fn send_envelope(&mut self, host: usize, envelope: Envelope) -> CheckResult {
         let (node, Envelope { recipient, message }) = (self.hosts[host].node, envelope);
         if !self.hosts[host].is_faulty {
+            if let Some(process) = &self.hosts[host].process {
+                process.unsynced_votes.check_message(&message)?;
+            }
             self.hosts[host]
                 .signed_messages
                 .check_message(node, &message)?;

@@ -324,3 +324,23 @@ fn restart_before_the_origin_is_delivered_reports_no_loss() -> TestResult {
     assert_eq!(losses.count(), 1, "only the wipe is a loss of data");
     check_bare_quorum(&mut simulation, OWNER, from_s(20))
 }
+
+/// A node with a slow disk serves a lane's certificate during a group commit.
+#[test]
+fn certificate_of_an_origin_holds_no_ack_before_its_sync() -> TestResult {
+    for (node, delay_ms) in [(0, 300), (0, 700), (1, 300), (1, 700), (1, 1500)] {
+        let (mut simulation, _) = start_cluster(build_small_config(0, 4))?;
+        let owner = NodeId(2);
+        simulation.start_fault(Fault::Hostile {
+            node: owner,
+            behavior: BehaviorSpec::AbandonEpochs,
+        });
+        simulation.start_fault(Fault::SlowDisk {
+            node: NodeId(node),
+            delay: from_ms(delay_ms),
+        });
+        simulation.run_for(from_s(20))?;
+        assert!(count_epoch_changes(&simulation, owner) > 0);
+    }
+    Ok(())
+}
