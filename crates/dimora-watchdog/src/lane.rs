@@ -1,7 +1,8 @@
 //! What the watchdog knows about one lane: each batch's size, banks and clock.
 //!
 //! A batch's clock starts when the first backup commits it, when f+1 complaints name it (W5), or
-//! `CERTIFICATE_ALLOWANCE` after its certificate (W4), whichever is earliest. It never starts within
+//! `CERTIFICATE_ALLOWANCE` after its certificate (W4), whichever is earliest. `SUSPENSION_ALLOWANCE`
+//! replaces that allowance if the backups had to wait for the master. The clock never starts within
 //! `FORWARDING_DELAY` of the certificate, or before the current view's primary took over.
 //! Each lane has its own share of the memory, so a hostile lane evicts only its own batches (L3).
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 use dimora_types::{BankId, BatchBanks, Height, get_epoch_origin};
 
 use crate::config::WatchdogConfig;
-use crate::limits::{CERTIFICATE_ALLOWANCE, FORWARDING_DELAY};
+use crate::limits::{CERTIFICATE_ALLOWANCE, FORWARDING_DELAY, SUSPENSION_ALLOWANCE};
 use crate::timeline::Timeline;
 
 pub struct Lane {
@@ -28,6 +29,8 @@ pub struct Lane {
     pub first_overtake: Option<(Height, Duration)>,
     /// The last time from a certificate to its commit by a backup, while the master is behind that.
     pub ordering_latency: Option<Duration>,
+    /// The height that was certified when this node last suspended its backup votes.
+    pub suspended_height: Height,
     certified: Timeline,
     ordered_by_backup: Timeline,
     named_by_peers: Timeline,
@@ -48,6 +51,7 @@ impl Lane {
             overtaken_height: height,
             first_overtake: None,
             ordering_latency: None,
+            suspended_height: height,
             certified: Timeline::new(height, config.max_timestamp_count),
             ordered_by_backup: Timeline::new(height, config.max_timestamp_count),
             named_by_peers: Timeline::new(height, config.max_timestamp_count),
@@ -142,12 +146,16 @@ impl Lane {
         let Some(certified_at) = self.certified.get_time(height) else {
             return Duration::ZERO;
         };
+        let allowance = match height <= self.suspended_height {
+            true => SUSPENSION_ALLOWANCE,
+            false => CERTIFICATE_ALLOWANCE,
+        };
         let start = self
             .ordered_by_backup
             .get_time(height)
             .into_iter()
             .chain(self.named_by_peers.get_time(height))
-            .fold(certified_at + CERTIFICATE_ALLOWANCE, Duration::min);
+            .fold(certified_at + allowance, Duration::min);
         self.get_time_since(Some(start.max(certified_at + FORWARDING_DELAY)), time)
     }
 

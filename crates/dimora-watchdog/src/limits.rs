@@ -66,6 +66,9 @@ pub const FORWARDING_DELAY: Duration = Duration::from_millis(100);
 /// The time from a certificate to the start of its batch's clock if no backup orders the batch (W4).
 pub const CERTIFICATE_ALLOWANCE: Duration = FORWARDING_DELAY.saturating_add(Duration::from_secs(1));
 
+/// The same while this node suspends its backup votes (W3). A backup would have committed by then.
+pub const SUSPENSION_ALLOWANCE: Duration = Duration::from_millis(150);
+
 /// `bank_latency`: an episode of a bank is late if one of its batches is overtaken by this much.
 pub const BANK_OVERTAKE: Duration = Duration::from_millis(200);
 pub const EPISODE_LENGTH: Duration = Duration::from_secs(1);

@@ -50,6 +50,8 @@ pub struct TakeoverProgress {
     pub elapsed: Duration,
     /// What it gets for that in a fast cluster.
     pub timeout: Duration,
+    /// The time since this node has held 2f+1 view changes.
+    pub time_since_view_changes: Duration,
     /// The time since a backup first committed in this view.
     pub time_since_backup_commit: Duration,
     /// For how long in this view it has not been a responsive voter, or `None` while it is one.

@@ -100,14 +100,17 @@ fn judge_absence(observation: &Observation) -> Option<Duration> {
 fn judge_takeover(observation: &Observation) -> Option<Duration> {
     let takeover = observation.takeover?;
     let latencies = observation.latencies;
-    let mut timeout = takeover.timeout + latencies.get_round_allowance(COMMIT_ROUND_COUNT);
-    if observation.has_slow_voter {
-        let max_timeout = SUSPENDED_NEW_VIEW_TIMEOUT + latencies.own_sync * COMMIT_SYNC_COUNT;
-        // The doubling goes on, so that some successor gets enough time.
-        timeout = timeout.min(max_timeout.max(takeover.timeout));
-    }
-    check_limit(takeover.elapsed, timeout).or(check_limit(
-        takeover.time_since_backup_commit,
-        MAX_NEW_VIEW_TIMEOUT,
-    ))
+    let timeout = takeover.timeout + latencies.get_round_allowance(COMMIT_ROUND_COUNT);
+    // The doubling goes on, so that some successor gets enough time.
+    let suspended_timeout =
+        (SUSPENDED_NEW_VIEW_TIMEOUT + latencies.own_sync * COMMIT_SYNC_COUNT).max(takeover.timeout);
+    check_limit(takeover.elapsed, timeout)
+        .or(check_limit(
+            takeover.time_since_backup_commit,
+            MAX_NEW_VIEW_TIMEOUT,
+        ))
+        .or(
+            check_limit(takeover.time_since_view_changes, suspended_timeout)
+                .filter(|_| observation.has_slow_voter),
+        )
 }

@@ -37,6 +37,10 @@ impl Replacement {
         }
         let conditions = self.sample_conditions(env, agreement, peers, committer);
         self.record_newest_proposals(env, agreement);
+        if (env.committee.instances()).any(|id| self.are_votes_suspended(env, id, lanes, agreement))
+        {
+            self.watchdog.record_suspension();
+        }
         self.monitor_master(env, conditions, agreement, peers, outbox);
         self.monitor_backups(env, agreement, peers, outbox);
         self.resign_if_chain_is_unprovable(env, agreement, lanes, outbox);

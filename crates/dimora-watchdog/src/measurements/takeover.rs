@@ -21,6 +21,8 @@ struct PendingTakeover {
     entered_at: Duration,
     /// The start of the new-view timeout.
     started_at: Duration,
+    /// When this node last lacked 2f+1 view changes, or `entered_at`.
+    awaiting_at: Duration,
     /// When the successor was last a responsive voter, or `entered_at`.
     responsive_at: Duration,
     backlog: Vec<Height>,
@@ -54,6 +56,7 @@ impl Takeovers {
         self.pending = Some(PendingTakeover {
             entered_at: time,
             started_at: time,
+            awaiting_at: time,
             responsive_at: time,
             backlog,
         });
@@ -93,6 +96,7 @@ impl Takeovers {
         let takeover = self.pending.as_mut()?;
         // The wait is bounded, because a node that recovers signs no view change.
         if conditions.is_awaiting_view_changes {
+            takeover.awaiting_at = time;
             let max_wait = DEADLINE + conditions.awaited_round * COMMIT_ROUND_COUNT;
             let start = time.saturating_sub(VIEW_CHANGE_EXCHANGE);
             takeover.started_at =
@@ -105,6 +109,7 @@ impl Takeovers {
         Some(TakeoverProgress {
             elapsed: time - takeover.started_at,
             timeout,
+            time_since_view_changes: time - takeover.awaiting_at,
             time_since_backup_commit,
             absence: (!is_responsive).then(|| time - takeover.responsive_at),
         })

@@ -229,6 +229,13 @@ impl Watchdog {
         }
     }
 
+    /// Records that this node is suspending its backup votes, so that no backup starts the clocks (W3).
+    pub fn record_suspension(&mut self) {
+        for lane in &mut self.lanes {
+            lane.suspended_height = lane.certified_height();
+        }
+    }
+
     /// Evaluates the rules. Call it every 25 ms. It returns a finding for as long as this node's
     /// complaint should be live.
     pub fn poll_finding(&mut self, conditions: Conditions, now: Duration) -> Option<Finding> {

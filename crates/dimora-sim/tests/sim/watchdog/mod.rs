@@ -22,6 +22,7 @@ pub mod slow_links;
 mod slow_primaries;
 mod slow_voters;
 mod split_holders;
+mod suspended_backups;
 mod unlinked_certificates;
 mod unshared_proposals;
 mod vetoes;

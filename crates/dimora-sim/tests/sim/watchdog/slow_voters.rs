@@ -3,7 +3,7 @@
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Fault, LinkConditions, Simulation, Violation};
-use dimora_types::{NodeId, PeerMessage};
+use dimora_types::{NodeId, PeerMessage, Rule};
 
 use super::fixture::{
     P3_TIMEOUT, hide_master_votes, list_nodes, start_cluster_in_cooldown, start_coarse_cluster,
@@ -201,4 +201,29 @@ fn hidden_votes_and_a_voter_nine_seconds_late_replace_at_most_one_primary() -> T
 #[should_panic(expected = "a late voter ends views")]
 fn hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary() {
     check_late_voter(12, Tactic::HideBackupVotes).unwrap();
+}
+
+/// Known issue: the wait for the distant node's view change and its vote take two round trips.
+#[test]
+#[should_panic(expected = "a silent successor stays")]
+fn silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time()
+{
+    check_silent_successor(start_coarse_cluster_in_cooldown(10.0).unwrap(), 9, true).unwrap();
+}
+
+/// Outside the cooldown only 5 s of the wait for view changes are left out of the new-view timeout.
+#[test]
+fn correct_successor_stays_although_every_round_trip_takes_nine_seconds() -> TestResult {
+    let mut simulation = start_coarse_cluster(4, 10.0)?;
+    let nodes = list_nodes(&simulation);
+    for _ in 0..18 {
+        simulation.start_fault(build_link_delay(&nodes, &nodes, 250));
+        simulation.run_for(from_s(2))?;
+    }
+    hide_master_votes(&mut simulation, vec![NodeId(3)]);
+    simulation.run_for(from_s(30))?;
+    simulation.resign_primary(simulation.get_master_primary());
+    simulation.run_for(from_s(90))?;
+    assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
+    Ok(())
 }
