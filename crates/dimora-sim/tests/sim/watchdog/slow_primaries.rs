@@ -124,6 +124,31 @@ fn slow_primary_is_replaced_in_time_although_every_sync_takes_three_seconds() ->
     Ok(())
 }
 
+/// Syncs take 1.5 s for 3.4 s of every 5 s. This is the pattern under which such a primary lasts longest.
+#[test]
+fn primary_just_below_the_limit_is_replaced_in_time_although_most_syncs_are_slow() -> TestResult {
+    const START_MS: u64 = 16_000;
+    let mut simulation = start_steady_load(4)?;
+    let node = simulation.get_master_primary();
+    for time_ms in (0..START_MS + 30_000).step_by(200) {
+        match time_ms % 5000 {
+            0 => slow_all_disks(&mut simulation, 1500),
+            3400 => simulation.heal_benign_faults(),
+            _ => {}
+        }
+        if time_ms == START_MS {
+            assert_eq!(simulation.get_view(), View(0));
+            let behavior = BehaviorSpec::Throttle { ratio: 0.79 };
+            simulation.start_fault(Fault::Hostile { node, behavior });
+            let filter = DropInputs(|it| matches!(it, PeerMessage::Complaint { .. }));
+            add_behavior(&simulation, node, filter);
+        }
+        simulation.run_for(from_ms(200))?;
+    }
+    assert_eq!(simulation.get_view(), View(1));
+    Ok(())
+}
+
 #[test]
 fn killed_primary_on_very_slow_disks_is_replaced_in_time() -> TestResult {
     let mut simulation = start_coarse_cluster(4, 2.0)?;

@@ -1,5 +1,7 @@
 //! P3 and P4 in the cooldown, while hostile nodes make the master depend on one slow node (W3).
 
+use std::time::Duration;
+
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::adversary::{Behavior, Context, Verdict};
 use dimora_sim::{Fault, LinkConditions, Simulation, Violation};
@@ -226,4 +228,36 @@ fn correct_successor_stays_although_every_round_trip_takes_nine_seconds() -> Tes
     simulation.run_for(from_s(90))?;
     assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
     Ok(())
+}
+
+/// Known issue: a backup commits a request that the late primary has yet to propose. The master's commit then
+/// takes three slow syncs, so `request_age` fires.
+#[test]
+#[should_panic(expected = "a disk that turns slow before a late proposal ends a view")]
+fn voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary() {
+    // It depends on the phase of the other requests and of the heartbeats.
+    for delay_ms in [300, 450, 600] {
+        for onset_ms in (0..1000).step_by(80) {
+            let rules = list_rules_after_onset(delay_ms, from_ms(onset_ms)).unwrap();
+            assert!(
+                rules.is_empty(),
+                "a disk that turns slow before a late proposal ends a view: {rules:?}"
+            );
+        }
+    }
+}
+
+/// The primary's messages take `delay_ms` longer, and a voter's disk turns slow `onset` after a request.
+fn list_rules_after_onset(delay_ms: u64, onset: Duration) -> Result<Vec<Option<Rule>>, Violation> {
+    let mut simulation = start_coarse_cluster_in_cooldown(1.0)?;
+    hide_master_votes(&mut simulation, vec![NodeId(0)]);
+    let (primary, nodes) = ([simulation.get_master_primary()], list_nodes(&simulation));
+    simulation.start_fault(build_link_delay(&primary, &nodes, delay_ms));
+    simulation.run_for(from_s(3))?;
+    simulation.submit_probe(NodeId(2));
+    simulation.run_for(onset)?;
+    let (node, delay) = (NodeId(3), from_ms(1950));
+    simulation.start_fault(Fault::SlowDisk { node, delay });
+    simulation.run_for(from_s(10))?;
+    Ok(list_rules(&simulation).split_off(1))
 }
