@@ -43,8 +43,7 @@ impl BacklogTrend {
             self.max_demand = self.demand;
         } else if self.demand > self.max_demand {
             self.max_demand = self.demand;
-            // Receipts go on for a latency after a stall has begun, so only a later one shows that there is none.
-            if self.grace_ends_at <= Some(self.progress_at) && !self.is_stalled(now) {
+            if self.grace_ends_at <= Some(now) && !self.is_stalled(now) {
                 self.growing_until = now + GROWTH_LIFETIME;
             }
         }

@@ -45,9 +45,6 @@ impl Dispatcher {
         let Some(node) = node else {
             return false;
         };
-        if needs_window {
-            self.router.limit_overflow(node, now);
-        }
         let is_resend = pending.may_be_ordered();
         self.statistics.resend_count += u64::from(is_resend || pending.recipients.count() > 0);
         pending.unrefused_send_count += 1;

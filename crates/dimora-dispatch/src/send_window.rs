@@ -11,11 +11,7 @@ use std::time::Duration;
 /// The window without a recent measurement. It is more than an idle lane admits at once.
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 
-/// The same while another node queues the bank's requests. At the onset of an overload each further node would
-/// otherwise have to read and refuse the bank's backlog, on the thread that also sends the receipts.
-const OVERFLOW_WINDOW_BYTES: usize = 8 << 10;
-
-/// The same while all of the bank's other nodes are full.
+/// The same while the bank's other nodes are full.
 const OVERLOAD_WINDOW_BYTES: usize = 4 << 10;
 
 /// A request of any size passes while the window is not full, so this allows one.
@@ -54,8 +50,6 @@ pub(crate) struct SendWindow {
     pub is_disabled: bool,
     limit_bytes: usize,
     limit_expires_at: Duration,
-    /// Set while the limit is low only because of another node.
-    is_opening: bool,
     queueing_until: Duration,
     sent_offset: usize,
     confirmed_offset: usize,
@@ -74,7 +68,7 @@ pub(crate) struct SendWindow {
 
 impl SendWindow {
     fn get_limit_bytes(&self, now: Duration) -> usize {
-        match self.has_limit(now) {
+        match now < self.limit_expires_at {
             true => self.limit_bytes,
             false => INITIAL_WINDOW_BYTES,
         }
@@ -98,7 +92,7 @@ impl SendWindow {
 
     /// Returns true if the node admits less than the bank sends. Otherwise a full window is still opening.
     pub fn is_queueing(&self, now: Duration) -> bool {
-        let is_reduced = self.get_limit_bytes(now) < INITIAL_WINDOW_BYTES && !self.is_opening;
+        let is_reduced = self.get_limit_bytes(now) < INITIAL_WINDOW_BYTES;
         is_reduced || now < self.queueing_until || self.has_overdue_barrier(now)
     }
 
@@ -106,24 +100,12 @@ impl SendWindow {
         self.queueing_until = now + QUEUE_LIFETIME;
     }
 
-    pub fn has_limit(&self, now: Duration) -> bool {
-        now < self.limit_expires_at
-    }
-
-    /// Call it for a window without a limit, which gets the requests that another node has no room for.
-    pub fn record_overflow(&mut self, now: Duration) {
-        self.limit_bytes = OVERFLOW_WINDOW_BYTES;
-        self.limit_expires_at = now + WINDOW_LIFETIME;
-        self.is_opening = true;
-    }
-
     /// Keeps the window from returning to its initial size, and makes one without a measurement start
     /// small. Otherwise each further node would get the bank's whole backlog.
     pub fn record_overload(&mut self, now: Duration) {
-        if !self.has_limit(now) {
+        if now >= self.limit_expires_at {
             self.limit_bytes = OVERLOAD_WINDOW_BYTES;
         }
-        self.is_opening = false;
         self.limit_expires_at = now + WINDOW_LIFETIME;
     }
 
@@ -174,7 +156,6 @@ impl SendWindow {
     /// A refused request has left the node's queue, but shows nothing of its rate.
     pub fn record_refusal(&mut self, byte_count: usize, now: Duration) {
         self.refused_bytes += byte_count;
-        self.is_opening = false;
         let in_flight_bytes = self.sent_offset - self.confirmed_offset;
         let limit_bytes = self.get_limit_bytes(now).min(in_flight_bytes);
         self.limit_bytes = limit_bytes.saturating_sub(byte_count).max(MIN_WINDOW_BYTES);
@@ -208,7 +189,6 @@ impl SendWindow {
         let estimate = (admitted_bytes as f64 * target.div_duration_f64(delay)) as usize;
         if delay > target {
             self.record_queue(now);
-            self.is_opening = false;
             // After a stall the node admits everything at once, which the delay alone does not show.
             self.limit_bytes = estimate.max(recent_bytes).max(MIN_WINDOW_BYTES);
         } else if MAX_GROWTH_FACTOR * admitted_bytes >= limit_bytes {

@@ -199,16 +199,6 @@ impl Router {
         }
     }
 
-    /// Call it before `node` gets a request that needs its send window.
-    pub fn limit_overflow(&mut self, node: NodeId, now: Duration) {
-        let mut better_nodes = self.ranking.iter().take_while(|it| **it != node);
-        if !self.health(node).send_window.has_limit(now)
-            && better_nodes.any(|it| self.health(*it).send_window.is_queueing(now))
-        {
-            self.health_mut(node).send_window.record_overflow(now);
-        }
-    }
-
     pub fn send_due_barrier(&mut self, node: NodeId, now: Duration) {
         let health = self.health_mut(node);
         if health.connection == ConnectionState::Open

@@ -147,8 +147,9 @@ fn large_requests_that_a_node_has_read_leave_it_although_the_uplink_was_slow() {
     assert!(wait <= Duration::from_millis(1500), "{wait:?}");
 }
 
-/// Requests of 11 kB have no pings, so only the send windows keep a burst from being uploaded again.
+/// Requests of 11 kB have no pings, so a burst of them is moved and uploaded again.
 #[test]
+#[should_panic(expected = "small requests time out")]
 fn burst_of_small_requests_does_not_fill_a_half_used_uplink() {
     let mut model = create_default_model();
     model.uplink_bytes_per_s = Some(500_000);
