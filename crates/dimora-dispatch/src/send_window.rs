@@ -126,11 +126,7 @@ impl SendWindow {
         let uncovered_bytes = self.sent_offset - last_offset.max(self.confirmed_offset);
         let in_flight_bytes = self.sent_offset - self.confirmed_offset;
         let limit_bytes = self.get_limit_bytes(now);
-        // A barrier costs the node more than a request does, so a small window gets fewer.
-        let is_spaced = self.barriers.is_empty()
-            || uncovered_bytes >= BARRIER_SPACING_BYTES
-            || now >= self.barrier_sent_at + QUEUE_DELAY;
-        let is_due = (uncovered_bytes >= limit_bytes / BARRIERS_PER_WINDOW && is_spaced)
+        let is_due = uncovered_bytes >= limit_bytes / BARRIERS_PER_WINDOW
             || (uncovered_bytes > 0 && in_flight_bytes >= limit_bytes && self.barriers.is_empty())
             || (uncovered_bytes >= BARRIER_SPACING_BYTES
                 && now >= self.barrier_sent_at + BARRIER_INTERVAL);
