@@ -30,6 +30,9 @@ use withdrawal::Withdrawal;
 const MIN_BACKLOG_AGE: Duration = Duration::from_millis(50);
 const MIN_BACKLOG_SIGNATURE_COUNT: usize = 512;
 
+/// For how long such a backlog shows that this node lacks processor time.
+const BACKLOG_MEMORY_DURATION: Duration = Duration::from_secs(2);
+
 /// How long a designated verifier goes on after new rates have replaced it. The nodes deliver the
 /// block that changes the rates at different times.
 const HANDOVER_DURATION: Duration = Duration::from_millis(500);
@@ -62,6 +65,7 @@ pub struct Verifier {
     /// The signatures that the driver has been asked to check and has not answered for.
     outstanding_count: usize,
     assigned_at: Duration,
+    backlogged_until: Duration,
 }
 
 impl Verifier {
@@ -73,6 +77,7 @@ impl Verifier {
             ranked_rates: vec![0; lane_count],
             outstanding_count: 0,
             assigned_at: Duration::ZERO,
+            backlogged_until: Duration::ZERO,
         }
     }
 
@@ -123,9 +128,14 @@ impl Verifier {
         let was_paused = uptime - self.assigned_at >= VERIFIER_TIMEOUT;
         self.assigned_at = uptime;
         let has_backlog = self.has_backlog(uptime);
+        if has_backlog {
+            self.backlogged_until = uptime + BACKLOG_MEMORY_DURATION;
+        }
+        // Hostile verifiers can keep the certificates late, but that delays no check of this node.
+        let is_overloaded = is_congested && uptime < self.backlogged_until;
         for (owner, duty) in env.committee.nodes().zip(&mut self.duties) {
             let lane = &lanes[owner.index()];
-            (duty.substitutes).set_load(self.ranked_rates[owner.index()], is_congested);
+            (duty.substitutes).set_load(self.ranked_rates[owner.index()], is_overloaded);
             // A node that is late itself cannot tell whether the others are.
             if has_backlog || was_paused {
                 duty.substitutes.reset_timers();

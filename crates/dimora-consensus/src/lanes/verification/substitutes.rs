@@ -128,10 +128,10 @@ impl Substitutes {
         self.long_lag.sample = None;
     }
 
-    /// `rate` is the lane's, in thousands of requests per second. `is_congested` says whether this node's own
-    /// batches queue. An overload keeps every certificate late, and substitutes would take its capacity.
-    pub fn set_load(&mut self, rate: u64, is_congested: bool) {
-        self.is_heavy = rate >= MIN_HEAVY_RATE || (is_congested && rate > 0);
+    /// `rate` is the lane's, in thousands of requests per second. `is_overloaded` says whether this node's own
+    /// batches and checks queue. An overload keeps every certificate late, and substitutes would take its capacity.
+    pub fn set_load(&mut self, rate: u64, is_overloaded: bool) {
+        self.is_heavy = rate >= MIN_HEAVY_RATE || (is_overloaded && rate > 0);
     }
 
     /// Judges the `designated` verifiers of the lane of `owner` by their vote vectors.
