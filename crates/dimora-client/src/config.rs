@@ -26,7 +26,7 @@ pub struct ClientConfig {
     /// `None` keeps retrying until `timeout`.
     pub unavailable_timeout: Option<Duration>,
     /// The time after which a request fails with [`ClientError::Overloaded`](crate::ClientError) if f+2
-    /// nodes refuse the bank, and none has room for it or two have refused it. A retry of the same signed request waits three
+    /// nodes refuse the bank and none has room for it. A retry of the same signed request waits three
     /// times as long. `None` keeps it until `timeout`.
     pub overload_timeout: Option<Duration>,
     /// The time by which an unanswered request goes to a second node. It goes to f+1 by twice this

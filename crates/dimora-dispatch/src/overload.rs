@@ -42,12 +42,7 @@ impl Dispatcher {
 
     /// Keeps a request that a node has just refused from going on through all the others.
     pub(crate) fn fail_overloaded_request(&mut self, sequence: u64, now: Duration) {
-        // A bank just above its share has no growing backlog, but the same request can lose at each node.
-        let is_refused_again = self.pending[&sequence].recipients.count() > 1
-            && self.router.count_refusing_nodes(now) > self.router.weak_quorum;
-        if self.has_waited_out_overload(sequence, now)
-            && (is_refused_again || self.is_overload_lasting(now))
-        {
+        if self.has_waited_out_overload(sequence, now) && self.is_overload_lasting(now) {
             self.fail_attempt(sequence, self.build_overload_error(), now);
         }
     }
