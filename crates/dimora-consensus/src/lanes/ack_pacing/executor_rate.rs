@@ -10,16 +10,17 @@ const TARGET_DELAY: Duration = Duration::from_millis(100);
 
 /// The time in which a deviation from the target is corrected. It is twice that from an ack to a block.
 const CORRECTION_TIME: Duration = Duration::from_millis(400);
-const MIN_FACTOR: f64 = 0.25;
+const MIN_FACTOR: f64 = 0.5;
 
 /// The factor once the queue has been below its target for `CONGESTION_DURATION`. Small blocks
 /// understate the speed, and a rising load must not wait for the measurement.
 const UNCONGESTED_FACTOR: f64 = 2.0;
 const CONGESTION_DURATION: Duration = Duration::from_secs(1);
 
-/// `MIN_FACTOR` also applies once the executor has had no block for this long, while as much work waits to be
+/// The factor once the executor has had no block for this long, while as much work waits to be
 /// ordered. The block after a stall holds all of that, and each of its requests waits for the whole block.
 /// The master is then beyond the watchdog's margin, so it gains nothing from the lower load.
+const STALL_FACTOR: f64 = 0.25;
 const STALL_DURATION: Duration = Duration::from_secs(1);
 
 /// The time constant with which past blocks lose their weight. Idle time counts for a tenth.
@@ -110,7 +111,7 @@ impl ExecutorRate {
             && uptime >= self.executed_at + STALL_DURATION
             && workload.total_count as f64 >= speed * STALL_DURATION.as_secs_f64();
         let factor = if is_stalled {
-            MIN_FACTOR
+            STALL_FACTOR
         } else if uptime < self.congested_until {
             let excess_s = delay.as_secs_f64() - TARGET_DELAY.as_secs_f64();
             MIN_FACTOR.max(1.0 - excess_s / CORRECTION_TIME.as_secs_f64())
