@@ -23,6 +23,9 @@ const CONGESTION_DURATION: Duration = Duration::from_secs(1);
 const STALL_FACTOR: f64 = 0.25;
 const STALL_DURATION: Duration = Duration::from_secs(1);
 
+/// `STALL_FACTOR` also drains a longer queue than this, which every small bank waits for.
+const MAX_DELAY: Duration = Duration::from_millis(1500);
+
 /// The time constant with which past blocks lose their weight. Idle time counts for a tenth.
 const MEMORY_DURATION: Duration = Duration::from_millis(500);
 const IDLE_TIME_DIVISOR: u32 = 10;
@@ -110,7 +113,7 @@ impl ExecutorRate {
         let is_stalled = self.block_count == 0
             && uptime >= self.executed_at + STALL_DURATION
             && workload.total_count as f64 >= speed * STALL_DURATION.as_secs_f64();
-        let factor = if is_stalled {
+        let factor = if is_stalled || delay > MAX_DELAY {
             STALL_FACTOR
         } else if uptime < self.congested_until {
             let excess_s = delay.as_secs_f64() - TARGET_DELAY.as_secs_f64();

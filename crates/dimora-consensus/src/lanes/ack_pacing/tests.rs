@@ -45,9 +45,9 @@ fn rate_follows_the_measured_speed_and_the_queue() {
         uptime += Duration::from_millis(10);
         executor.record_execution(1000, uptime);
     }
-    let rates =
-        [0, 20_000, 1_000_000, 0].map(|count| executor.update_rate(build_queue(count), uptime));
-    assert_eq!(rates.map(convert_to_percent), [200, 75, 50, 125]);
+    let rates = [0, 20_000, 100_000, 1_000_000, 0]
+        .map(|count| executor.update_rate(build_queue(count), uptime));
+    assert_eq!(rates.map(convert_to_percent), [200, 75, 50, 25, 125]);
 }
 
 /// The speed of 100,000 operations/s is measured a little too low, by the weight of the idle speed.

@@ -111,3 +111,18 @@ fn hostile_lane_beside_an_overload_delays_no_small_bank_by_2_s_after_its_onset()
     let wait = waits.max().unwrap();
     assert!(wait < from_s(2), "{wait:?}");
 }
+
+#[test]
+fn pause_of_the_primary_at_half_the_capacity_fails_no_request() -> TestResult {
+    let mut simulation = start_banks_without_retries();
+    start_cooldown(&mut simulation)?;
+    start_zipf_load(&mut simulation, CAPACITY_PER_S / 2, 1);
+    simulation.run_for(from_s(3))?;
+    let node = simulation.get_master_primary();
+    let pause = simulation.start_fault(Fault::Pause { node });
+    simulation.run_for(from_s(2))?;
+    simulation.stop_fault(pause);
+    simulation.run_for(from_s(6))?;
+    assert_eq!(simulation.record().failed_attempts.len(), 0);
+    Ok(())
+}

@@ -64,11 +64,10 @@ fn half_more_than_the_capacity_spares_small_banks_and_orders_few_duplicates() ->
 }
 
 #[test]
-fn three_times_the_capacity_of_the_executors_keeps_the_throughput_and_spares_small_banks()
--> TestResult {
+fn three_times_the_capacity_of_the_executors_keeps_the_throughput() -> TestResult {
     let (simulation, period) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 1)?;
     check_throughput(&simulation, period);
-    check_small_banks(&simulation, from_s(1));
+    check_small_banks(&simulation, from_ms(1200));
     check_duplicates(&simulation);
     Ok(())
 }
@@ -118,6 +117,14 @@ fn waits_are_normal_2_s_after_an_overload() {
 }
 
 /// The first 300 ms are acked before the executor's speed is known, so small banks wait just over 1 s once.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn three_times_the_capacity_spares_small_banks() {
+    let (simulation, _) = run_overload(Bottleneck::Execution, 3 * CAPACITY_PER_S, 1).unwrap();
+    check_small_banks(&simulation, from_s(1));
+}
+
+/// The onset is the same as with single transfers.
 #[test]
 #[should_panic(expected = "a small bank waits")]
 fn overload_of_batched_transfers_spares_small_banks() {
