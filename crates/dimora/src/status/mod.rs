@@ -1,5 +1,6 @@
 //! `dimora status`: asks every node for its status.
 
+mod backfill;
 mod bars;
 mod claims;
 mod links;
@@ -19,7 +20,7 @@ use self::claims::LedgerState;
 pub use self::report::{StatusReport, count_connected_voters};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::{ClusterOptions, parse_duration};
-use crate::output::Output;
+use crate::output::{Output, format_nodes};
 
 const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -37,7 +38,7 @@ pub struct Command {
     /// The longest wait for each node
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     timeout: Duration,
-    /// First wait this long for every node to vote, and exit with 3 if one still does not
+    /// First wait this long for every node to vote and for 2f+1 to hold the old blocks, and else exit with 3
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     wait: Option<Duration>,
     /// Also wait until every node has checked its blocks and history, and lacks none that it should hold
@@ -56,7 +57,9 @@ impl Command {
             // A new client each time, so that no back-off delays the answer.
             let client = create_observer(context.clone(), self.timeout);
             let mut report = fetch_report(&client, self.history).await;
-            let is_complete = report.is_complete() && (!self.history || report.has_all_history());
+            let is_complete = report.is_complete()
+                && !report.backfill.is_history_at_risk
+                && (!self.history || report.has_all_history());
             let comparison = client.check_comparison();
             let is_last = self.wait.is_none_or(|wait| started_at.elapsed() >= wait);
             if (is_complete && comparison.is_ok()) || is_last {
@@ -76,6 +79,14 @@ impl Command {
         if let Some(wait) = self.wait.filter(|_| !report.is_complete()) {
             let message = format!("not every node is voting after {wait:?}");
             return Err(ExitStatus::Unknown.into_error(message));
+        }
+        if self.wait.is_some() && report.backfill.is_history_at_risk {
+            return Err(ExitStatus::Unknown.into_error(format!(
+                "node {} still fetches older blocks that fewer than {} nodes hold, so keep every old data \
+                 directory, and empty no other",
+                format_nodes(&report.backfill.backfilling_nodes),
+                report.quorum
+            )));
         }
         if self.history && !report.has_all_history() {
             let message = "a node still lacks blocks or history, or has not checked its own yet, so \

@@ -11,6 +11,7 @@ use dimora_types::{
 };
 use serde::Serialize;
 
+use super::backfill::Backfill;
 use super::claims::{Claims, LedgerState};
 use super::links::LinkReport;
 use crate::output::{format_bank, format_time};
@@ -39,6 +40,8 @@ pub struct StatusReport {
     pub quorum: usize,
     /// The number of further nodes that may fail. It is negative without a quorum.
     pub quorum_margin: isize,
+    #[serde(flatten)]
+    pub backfill: Backfill,
     /// The time until the fast rules are at full sensitivity again.
     pub cooldown_remaining_ms: u64,
     /// False if too few nodes measure the instances, whose figures are then 0.
@@ -160,7 +163,9 @@ impl StatusReport {
                 delay_ms,
             });
         let cooldown_ms = claims.find_vouched(|status| status.watchdog.cooldown_remaining_ms);
+        let problems = list_problems(answers);
         Self {
+            backfill: Backfill::assess(&nodes, &problems, quorum),
             state: claims.assess_ledger(),
             reached_node_count: claims.statuses.len(),
             view,
@@ -179,7 +184,7 @@ impl StatusReport {
                 .collect(),
             nodes,
             worst_banks: worst_banks.collect(),
-            problems: list_problems(answers),
+            problems,
             links: None,
             barred_nodes: Vec::new(),
         }

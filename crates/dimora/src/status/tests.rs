@@ -3,8 +3,8 @@
 use dimora_client::NodeFailure;
 use dimora_ledger::testing::TestCluster;
 use dimora_types::{
-    BankDelay, BankId, NodeId, NodeStatus, Problem, ReplicaStatus, Role, ServiceStatus, Timestamp,
-    TransferRates, View, WatchdogStatus,
+    BankDelay, BankId, Height, NodeId, NodeStatus, Problem, ReplicaStatus, Role, ServiceStatus,
+    Timestamp, TransferRates, View, WatchdogStatus,
 };
 
 use super::claims::LedgerState;
@@ -102,6 +102,52 @@ fn f_hostile_nodes_invent_no_figure() {
         let banks: Vec<_> = report.worst_banks.iter().map(|it| &it.bank).collect();
         assert_eq!(banks, ["bank-1"]);
         assert!(report.nodes[12].is_behind && !report.nodes[11].is_behind);
+    }
+}
+
+/// The first `pruning_count` nodes have pruned up to block 900. The last `joined_count` report a lack of history,
+/// and start at `joined_height`. The others start at `oldest_height`.
+fn build_backfill_report(
+    (pruning_count, joined_count): (usize, usize),
+    (oldest_height, joined_height): (Height, Height),
+) -> StatusReport {
+    build_report(13, |index, status| {
+        get_service(status).oldest_block_height = if index >= 13 - joined_count {
+            status.problems.push(Problem::IncompleteHistory);
+            joined_height
+        } else if index < pruning_count {
+            900
+        } else {
+            oldest_height
+        };
+    })
+}
+
+#[test]
+fn history_is_at_risk_while_nodes_fetch_blocks_that_under_a_quorum_holds() {
+    for (counts, heights, expected) in [
+        ((0, 4), (1, 2), (4, false)),
+        ((0, 5), (1, 2), (5, true)),
+        ((4, 1), (1, 2), (1, true)),
+        ((0, 5), (50, 52), (5, true)),
+        ((0, 5), (50, 51), (0, false)),
+        ((0, 5), (1, 1), (0, false)),
+        ((8, 0), (1, 1), (0, false)),
+    ] {
+        let report = build_backfill_report(counts, heights);
+        let (node_count, is_at_risk) = (
+            report.backfill.backfilling_nodes.len(),
+            report.backfill.is_history_at_risk,
+        );
+        assert_eq!(
+            (node_count, is_at_risk),
+            expected,
+            "{counts:?}, {heights:?}"
+        );
+        assert_eq!(
+            report.to_string().contains("empty no other disk"),
+            is_at_risk
+        );
     }
 }
 

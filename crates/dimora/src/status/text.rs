@@ -129,6 +129,18 @@ impl StatusReport {
             formatter,
             "History   {holder_count} of the voting nodes hold the blocks from {oldest_height}"
         )?;
+        if !self.backfill.backfilling_nodes.is_empty() {
+            let nodes = format_nodes(&self.backfill.backfilling_nodes);
+            let advice = if self.backfill.is_history_at_risk {
+                "; empty no other disk"
+            } else {
+                ""
+            };
+            writeln!(
+                formatter,
+                "Backfill  node {nodes} still fetches older blocks{advice}"
+            )?;
+        }
         let ages_s = services().filter_map(|it| it.backup_age_s);
         match ages_s.clone().min() {
             None => writeln!(formatter, "Backups   none"),
