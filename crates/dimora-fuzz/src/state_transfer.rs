@@ -67,7 +67,7 @@ fn serve_request(request: StateRequest) -> Option<StateResponse> {
         (server.serve_request(NODE, request, Duration::ZERO))
             .expect("no request causes a storage error")
     });
-    response
+    response.or_else(|| Some(server.take_agreed_response(BLOCK_COUNT)?.1))
 }
 
 fn check_state_request(input: &[u8]) -> bool {
