@@ -1,68 +1,25 @@
 #!/bin/bash
-# Measures the rate of `ledger watch` and the banks' latency beside it, with one transfer per request.
+# Measures the banks' latency in one run, in which periods without a reader, with `ledger watch` on a backlog, and
+# with a control take turns. The control keeps the reader's processors busy, and asks no node for anything.
 # Usage: benchmarks/watch.sh NEW_DIRECTORY NODE_COUNT TRANSFERS_PER_S [BASE_PORT [ROUND_COUNT]]
 # It uses all processors. `dimora` and `dimora-testbed` must be in PATH.
 set -euo pipefail
 mkdir "$1"
 cd "$1"
-node_count=$2 transfers_per_s=$3 port=${4:-7400} round_count=${5:-3} load_seconds=10
+node_count=$2 transfers_per_s=$3 port=${4:-7400} round_count=${5:-6} warmup_s=10 period_s=4
 export DIMORA_CLUSTER=cluster/cluster.toml DIMORA_KEY=cluster/operators/operator-0.key
 node_pids=()
 # An auditor has a machine of its own, so the last two processors are kept for the reader.
-cpu_count=$(nproc)
-shared_cpus=0-$((cpu_count - 3)) reader_cpus=$((cpu_count - 2))-$((cpu_count - 1))
-taskset -pc $shared_cpus $$ >/dev/null
+mapfile -t cpus < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+reader_cpus=${cpus[-2]},${cpus[-1]}
+taskset -pc "$(IFS=,; echo "${cpus[*]:0:${#cpus[@]}-2}")" $$ >/dev/null
 
-get_height() { dimora status --json | jq '[.nodes[].block_height] | min'; }
+run_period() { timeout $period_s taskset -c "$reader_cpus" sh -c "$1" || true; }
 
-# Runs the load, and prints its latency beside that of the command, which starts with the load.
-measure_latency() {
-  local label=$1
-  shift
-  dimora-testbed run load.toml --attach cluster --json --quiet >report.json &
-  local load_pid=$!
-  sleep 1
-  "$@" >reader.log
-  wait $load_pid
-  jq -j --arg name "$label" '"\($name): p50 \(.latency_ms.p50), p99 \(.latency_ms.p99),"
-    + " lateness \(.generator_lateness_p99_ms) ms"' report.json
-  echo "$(<reader.log)"
-}
-
-# Reads the backlog again and again on the processors `$1`.
-read_backlog() {
-  local start_ms line_count=0
-  start_ms=$(date +%s%3N)
-  while (($(date +%s%3N) - start_ms < load_seconds * 1000)); do
-    line_count=$((line_count + $(taskset -c "$1" sh -c "dimora ledger watch --to-height $backlog_height | wc -l")))
-  done
-  echo "; $((line_count * 1000 / ($(date +%s%3N) - start_ms))) outcomes/s"
-}
-
-# The control: the reader's processors are as busy, and no node serves anything.
-occupy_reader_cpus() {
-  timeout $load_seconds taskset -c $reader_cpus sh -c 'sha256sum /dev/zero & sha256sum /dev/zero' || true
-}
-
-follow_ledger() {
-  timeout $load_seconds taskset -c $reader_cpus dimora ledger watch --from-height "$(get_height)" >/dev/null || true
-}
-
-read_positions() {
-  local start_ms
-  for _ in 1 2 3 4; do
-    sleep 2
-    start_ms=$(date +%s%3N)
-    taskset -c $reader_cpus dimora ledger positions >/dev/null
-    echo -n "; $(($(date +%s%3N) - start_ms)) ms"
-  done
-  echo
-}
-
+# With pruning the testbed reads no statement after the load. The limit is too high to prune a block.
 cat >load.toml <<END
-cluster.node_count = $node_count
-banks.batching = [{ ranks = [1, 2400], size = [1, 1] }]
-phase = [{ duration_s = $load_seconds, transfers_per_s = $transfers_per_s }]
+cluster = { node_count = $node_count, pruned_log_mib = 100000 }
+phase = [{ duration_s = $((warmup_s + 3 * period_s * round_count)), transfers_per_s = $transfers_per_s }]
 END
 dimora-testbed prepare load.toml --dir cluster \
   --addresses "$(seq -s, -f '127.0.0.1:%g' "$port" $((port + node_count - 1)))" >/dev/null
@@ -71,13 +28,31 @@ for ((node = 0; node < node_count; node++)); do
   dimora node run --config cluster/node-$node/node.toml >node-$node.log 2>&1 &
   node_pids+=($!)
 done
-measure_latency "first load" true
-backlog_height=$(get_height)
-for ((round = 0; round < round_count; round++)); do
-  measure_latency "no reader" true
-  measure_latency "backlog" read_backlog $reader_cpus
-  measure_latency "control" occupy_reader_cpus
+dimora-testbed run load.toml --attach cluster --json --quiet >report.json &
+load_pid=$!
+until { dimora status --json 2>/dev/null || true; } | jq -e '.rates.settled_per_s > 0' >/dev/null; do sleep 0.05; done
+sleep $warmup_s &
+warmup_pid=$!
+for _ in 1 2 3; do
+  sleep 2
+  start_ms=$(date +%s%3N)
+  taskset -c "$reader_cpus" dimora ledger positions >/dev/null
+  echo "positions: $(($(date +%s%3N) - start_ms)) ms"
 done
-measure_latency "backlog, shared CPUs" read_backlog $shared_cpus
-measure_latency "positions" read_positions
-measure_latency "following" follow_ledger
+wait $warmup_pid
+backlog_height=$(dimora status --json | jq .block_height)
+for ((round = 0; round < round_count; round++)); do
+  sleep $period_s
+  run_period "while dimora ledger watch --to-height $backlog_height; do :; done" |
+    taskset -c "$reader_cpus" wc -l >>line_counts
+  run_period 'sha256sum /dev/zero & sha256sum /dev/zero'
+done
+wait $load_pid || true
+# The first second of a period can overlap the previous period.
+jq -r --argjson warmup $warmup_s --argjson period $period_s --argjson rounds "$round_count" '
+  (["no reader", "backlog", "control"] | to_entries[]) as {key: $index, value: $name}
+  | [range($rounds) as $round | ($warmup + (3 * $round + $index) * $period) as $start
+    | .timeline[$start + 1:$start + $period][].p99_ms] | sort
+  | "\($name): the p99 of a second has the quartiles \([.[(1, 2, 3) * length / 4 | floor]]) ms"' report.json
+jq -r '"lateness \(.generator_lateness_p99_ms) ms, violations \(.violations)"' report.json
+echo "outcomes/s: $(awk -v period=$period_s '{printf "%d ", $1 / period}' line_counts)"
