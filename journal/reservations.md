@@ -47,3 +47,24 @@ A two-phase transfer takes 650 bytes of disk, against 180 for a single immediate
 The figure above is of reservations that stay open. With a million open while each is accepted 200 blocks later, the storage benchmark peaked at 1,168 MiB, against 450 with 75,000 open.
 The checkpoint's interval is then six times as long, and the history's whole entries and the outcomes waited for it. Both are now written once per base interval, which lowered the peak to 903 MiB (one run each).
 The rest was not traced. The unwritten pages of the id log, and the chunks that a snapshot keeps while the list changes, still grow with the interval.
+
+## What the rest was
+
+A heap profile found 245 MB in the reservations themselves: 129 in their encodings, 44 in the hash tree, 39 in the expiries, and 34 in the index and the list. The figures are the storage benchmark's peak in MiB with 5 million
+transfers and `--resolution-delay 200`, one run each, and each row includes the ones above it unless it is discarded.
+
+| change | peak | bytes written per transfer |
+|---|---|---|
+| before | 889 | 791 |
+| the id logs' pages are written with the history, between checkpoints | 692 | 807 |
+| discarded: four such writes per base interval | 682 | 1,122 |
+| a merge reads at most 2 MiB of a run at once | 685 | 801 |
+| **two such writes per base interval** | 582 | 894 |
+| discarded: four, with the smaller reads | 591 | 1,106 |
+
+The last two changes gain nothing alone, because they remove two peaks of the same height. A merge read 128 buckets of each of its eight inputs, which are 15 MB of these chunks. The wrong guess was that the history's memtable alone was the peak.
+
+In three alternating runs, a million open reservations took **406, 445 and 415 MiB** more than immediate transfers, against 694, 713 and 729 before. That misses the 400. It includes 29 MiB for the benchmark's own list of them.
+Against the same two-phase load with 5,000 open it is 235 to 265 MiB. Execution took 7.3 to 10.0 µs against 7.3 to 8.1 on a busy host, and the background threads 1.8 against 1.6.
+
+**Left.** The id index's two memtables have 32 MiB each, since they last a whole interval. The allocator keeps 40 to 120 MiB that are free. A start with a million reservations peaked at about 680 MiB.

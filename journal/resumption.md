@@ -104,3 +104,8 @@ old cluster file, and the operators have that file and their keys. Those are exa
 and further signatures are available in both runs, and a deadline in the record only shortens the time in which the two look alike. Only a party that
 remembers the era can tell them apart. The runbook therefore starts from the newest file that any node or bank has.
 `era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` is the expected failure.
+
+## One bank's transfers from a directory
+
+A directory of 59 million transfers in memory, on 5 cores of a busy host, alternately. `transfers --data --bank` printed the same 6,632 lines for bank 1,000 in 23.0, 7.5 and 5.9 s, against 171, 111 and 118 s with a replay. `positions --data` took 6.3 to 8.1 s,
+and both now spend their time on the copy, the hash and the index of the id log. The first 100 rows of bank 10 took 18 s, since its whole history is proved first.
