@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::NodeId;
+use dimora_types::{NodeId, Refusal};
 
 use super::model::{Mode, Model};
 use super::{NO_QUORUM, create_default_model};
@@ -77,6 +77,26 @@ fn colluding_entry_nodes_cannot_hold_a_burst() {
 }
 
 #[test]
+fn entry_node_that_feigns_an_overload_gains_its_colluders_no_time() {
+    for (first_mode, other_mode, limit_ms) in [
+        (
+            Mode::Refusing(Refusal::Overloaded),
+            Mode::OrderingSamples,
+            2000,
+        ),
+        (Mode::Admitting(1), Mode::OrderingSamples, 2000),
+        (Mode::Limited(10), Mode::Censoring, 1500),
+    ] {
+        let mut model = create_default_model();
+        warm_up_client(&mut model);
+        model.modes[0] = first_mode.clone();
+        model.modes[1..4].fill(other_mode);
+        let wait_ms = measure_longest_wait_ms(&mut model, 10, 1000);
+        assert!(wait_ms <= limit_ms, "{first_mode:?}: {wait_ms}");
+    }
+}
+
+#[test]
 fn entry_nodes_that_take_turns_delay_a_bank_at_most_1600_ms() {
     for duration_ms in [10, 3000] {
         let mut model = create_default_model();
@@ -131,5 +151,19 @@ fn colluding_entry_nodes_delay_a_lasting_load_no_more_than_a_burst() {
     assert!(
         wait <= Duration::from_secs(2),
         "colluding entry nodes delay a lasting load by {wait:?}"
+    );
+}
+
+/// The burst exceeds the initial send window, and waits 3.9 s.
+#[test]
+#[should_panic(expected = "colluding entry nodes delay a large burst by")]
+fn colluding_entry_nodes_delay_a_large_burst_no_more_than_a_small_one() {
+    let mut model = create_default_model();
+    warm_up_client(&mut model);
+    model.modes[..4].fill(Mode::OrderingSamples);
+    let wait_ms = measure_longest_wait_ms(&mut model, 10, 5000);
+    assert!(
+        wait_ms <= 2000,
+        "colluding entry nodes delay a large burst by {wait_ms} ms"
     );
 }

@@ -21,13 +21,13 @@ fn start_banks_without_retries() -> Simulation {
     start_banks(config).unwrap()
 }
 
-/// A request is admitted and acked whole. Each takes 270 ms to execute, and together they use half the capacity.
-fn run_large_requests() -> Simulation {
+/// A request is admitted and acked whole. One of 800 transfers takes 270 ms to execute.
+fn run_large_requests(transfer_count: u64, requests_per_s: f64) -> Simulation {
     let mut simulation = start_banks_without_retries();
     simulation.start_load(Load {
         payers: Some(2..=2),
-        size: 800..=800,
-        ..Load::new(2.0)
+        size: transfer_count..=transfer_count,
+        ..Load::new(requests_per_s)
     });
     simulation.run_for(from_s(8)).unwrap();
     simulation
@@ -37,22 +37,32 @@ fn run_large_requests() -> Simulation {
 #[test]
 #[should_panic(expected = "a small bank waits")]
 fn large_requests_of_one_bank_spare_small_banks_on_slow_executors() {
-    check_small_banks(&run_large_requests(), from_s(1));
+    check_small_banks(&run_large_requests(800, 2.0), from_s(1));
 }
 
 #[test]
 fn large_requests_of_one_bank_delay_no_small_bank_by_1500_ms_on_slow_executors() {
-    check_small_banks(&run_large_requests(), from_ms(1500));
+    check_small_banks(&run_large_requests(800, 2.0), from_ms(1500));
 }
 
-fn run_stall_in_the_cooldown(transfers_per_s: u32) -> Simulation {
+/// The bank offers 3.3 times the capacity, in requests that each take 670 ms to execute.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn overload_by_large_requests_of_one_bank_delays_no_small_bank_by_5_s() {
+    let mut simulation = run_large_requests(2000, 5.0);
+    simulation.run_for(from_s(2)).unwrap();
+    check_small_banks(&simulation, from_s(5));
+}
+
+/// The primary orders `ratio` of the load until it is replaced.
+fn run_stall_in_the_cooldown(transfers_per_s: u32, ratio: f64) -> Simulation {
     let mut simulation = start_banks_without_retries();
     start_cooldown(&mut simulation).unwrap();
     start_zipf_load(&mut simulation, transfers_per_s, 1);
     simulation.run_for(from_s(3)).unwrap();
     simulation.start_fault(Fault::Hostile {
         node: simulation.get_master_primary(),
-        behavior: BehaviorSpec::Throttle { ratio: 0.0 },
+        behavior: BehaviorSpec::Throttle { ratio },
     });
     simulation.run_for(from_s(9)).unwrap();
     assert_eq!(list_rules(&simulation).len(), 2);
@@ -64,7 +74,7 @@ fn run_stall_in_the_cooldown(transfers_per_s: u32) -> Simulation {
 #[should_panic(expected = "a small bank waits")]
 fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s() {
     check_small_banks(
-        &run_stall_in_the_cooldown(CAPACITY_PER_S * 4 / 5),
+        &run_stall_in_the_cooldown(CAPACITY_PER_S * 4 / 5, 0.0),
         from_s(5),
     );
 }
@@ -72,7 +82,17 @@ fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5
 #[test]
 fn stall_in_the_cooldown_during_an_overload_delays_no_small_bank_by_6500_ms() {
     check_small_banks(
-        &run_stall_in_the_cooldown(CAPACITY_PER_S * 3 / 2),
+        &run_stall_in_the_cooldown(CAPACITY_PER_S * 3 / 2, 0.0),
+        from_ms(6500),
+    );
+}
+
+/// A few small blocks per second keep the executors from counting the master as stalled.
+#[test]
+#[should_panic(expected = "a small bank waits")]
+fn primary_that_orders_a_twentieth_of_an_overload_delays_no_small_bank_by_6500_ms() {
+    check_small_banks(
+        &run_stall_in_the_cooldown(CAPACITY_PER_S * 3 / 2, 0.05),
         from_ms(6500),
     );
 }
