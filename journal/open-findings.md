@@ -1,18 +1,19 @@
 # Open findings
 
 Models tested each area anew, and then each group of fixes. **Nearly every tester found something, and most found a fault in a fix**, so expect more. Each fixed
-bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.md` and the threat model describe it for users. Every test in the table runs, and is expected to fail.
+bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.md` and the threat model describe it for users. Every test in the table runs, and is expected to fail; `git grep -A1 should_panic crates` lists them.
 
 | finding | what was tried | test |
 |---|---|---|
 | A rewritten id pays again | Guards catch 2,035 of 2,067 LibreOffice rewrites. The rest change the value and keep the form (`id-guards.md`) | `rewrite_that_changes_the_value_and_keeps_the_form_is_a_repeat` |
 | A new id resembles a rewrite | It has the bytes of one (`id-guards.md`) | `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | An id is reused within the window | Fixed if the settlement day differs. Otherwise it has the bytes of a retry (`reused-id-on-another-day.md`) | `text_id_with_only_another_creation_time_is_no_duplicate` |
-| Damage leaves a well-formed row | It has the bytes of an ordinary row (`one-reading.md`) | **none** |
+| Damage leaves a well-formed row | It has the bytes of an ordinary row (`one-reading.md`) | `unquoted_number_before_an_omitted_last_cell_is_not_paid_as_the_amount`, `amount_that_is_joined_to_the_id_of_the_next_row_is_not_paid` |
 | A route that grows by over 1 s; a key change after a slowdown | A lane keeps its steady rate up to 1 s (`send-window.md`). Hostile nodes can sway any rule that asks peers to confirm a delay | `longer_route_or_pause_refuses_nothing`, `key_change_of_a_hostile_primary_after_a_slowdown_delays_no_bank_by_5_s` |
 | An era starts again from an old cluster file | No fix exists (`resumption.md`) | `era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` |
-| A last lost command; the p99 beside `ledger watch` on 4 nodes; a false claim of block 1; one snapshot after the other; the memory of reservations under churn | `resumption.md`, `outcome-stream.md`, `history-from-peers.md`, `reservations.md` | **none** |
-| Hidden votes beside a disk that turns slow (P4); a silent successor beside a distant node (P3) | Found by a tester, and older than the rule table. The manual's assumptions now name both | `hidden_votes_and_a_voter_whose_disk_turns_slow_replace_no_primary_in_the_cooldown`, `silent_successor_beside_a_round_trip_of_six_seconds_is_replaced_within_25_s` |
+| A last lost command; a false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `plan_warns_of_a_missing_command_after_the_supplied_ones`, `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
+| A disk turns slow before a late proposal (P4); a silent successor withholds its view change beside a round trip of 9 s (P3) | Holding the backups for unproposed batches too fixed the first, and broke P3 on slow disks (`watchdog-cooldown-gaps.md`) | `voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary`, `silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time` |
+| A trickling primary in an overload; one bank's large requests; colluding entry nodes beside a large burst | `attacks-on-pacing-and-cooldown.md` | `primary_that_orders_a_twentieth_of_an_overload_delays_no_small_bank_by_6500_ms`, `overload_by_large_requests_of_one_bank_delays_no_small_bank_by_5_s`, `colluding_entry_nodes_delay_a_large_burst_no_more_than_a_small_one` |
 | Small banks beside a stall, a hostile lane or large requests, where execution is the limit | **Worse than on 2eb2549**, untraced: 8.9 s against 6.0, 3.4 against 1.6, and 3.1 against 2.5 | `stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s`, `hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound`, `large_requests_of_one_bank_spare_small_banks_on_slow_executors` |
 | Overload and outages | `two-controllers.md`, `send-window.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks`, `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
@@ -27,7 +28,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bugs/copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
 | A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bugs/unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
 | A moved archive before a lost block | Only the hash chain proves its segments (`bugs/archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
-| A second restore is refused needlessly | Not attempted: the restore does not read the archive (`bugs/restore-drops-unarchived-segments.md`) | **none** |
+| A second restore is refused needlessly | Not attempted: the restore does not read the archive (`bugs/restore-drops-unarchived-segments.md`) | `a_second_restore_drops_segments_that_the_archive_holds_too`, `a_second_restore_needs_no_start_after_the_first` |
 | A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bugs/pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
 | A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bugs/restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bugs/recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
@@ -75,8 +76,13 @@ The work on speed, joining and resumption changed these. A model that wrote none
 | guarantees.md | a hostile lane adds at most 131,072 operations or 32 MiB per second | or 1.5 times the busiest correct lane |
 | bank-guide.md | statements page by `next_after` | not past the base of a resumption that is not proved complete |
 | watchdog.md | backups wait for the master beside a slow voter | only in the cooldown, so hidden votes can end one view outside it |
-| watchdog.md | a leader at 0.75x lasts 6.8 s in the cooldown | 7.8 s; and one that stays down after a restart of all nodes lasts 6 s, not 3 |
-| storage.md | account history is derived from certified blocks (T1) | or f+1 peers send it identically, once all have pruned block 1. No tester has reviewed that argument (`history-from-peers.md`) |
+| watchdog.md | a leader at 0.75x lasts 6.8 s in the cooldown | 8.3 s; and one that stays down after a restart of all nodes costs 4.9 s, not 3.4 |
+| watchdog.md | a successor gets 500 ms + 4x | beside a slow voter at most 12 s and six syncs after 2f+1 view changes |
+| guarantees.md | P4 does not count the handover of a primary that is 1,024 blocks behind | nor that of one that is 12 blocks behind, or whose writes are slow |
+| guarantees.md | withheld checks delay lanes by 1 s; coalitions reach 4.8 and 6.5 s; colluding entry nodes hold a burst for 1.9 s | 1.2 s; 5.0 and 6.6 s; 3.9 s for a burst of 5,000, which was so before and not stated |
+| guarantees.md | a node that votes has every block | it votes first, so an operator must wait for `status --wait` before emptying a further disk |
+| node.md | one bank holds at most half of the pending table | four fifths |
+| storage.md | account history is derived from certified blocks (T1) | or f+1 peers send it identically, once all have pruned block 1. A review found and closed three ways to a wrong or short history (`history-from-peers.md`) |
 
 ## Seen once by a tester, and not traced
 
@@ -90,8 +96,9 @@ The work on speed, joining and resumption changed these. A model that wrote none
 - One import took 21 s instead of 3 s on an overloaded host.
 - In `keep-full-lanes`, all lanes slow down 9 to 13 s into the attack. Its margin is 0.2 s.
 - `join/away-one-minute` waited 6.0 s once, and 0.5 s in a later run without a fix.
-- Time-ordered ids had the higher p99 in both pairs of runs on separate machines, and 71 to 89% of an empty ledger's capacity in memory. The executor shows no difference.
+- Time-ordered ids had the higher p99 in both pairs of runs on separate machines. The profiles show no difference.
 - One nextest run with 12 threads ended with 7 tests not run, and no failure.
+- Seed 231423 without real banks starved one request beside a hostile lane, under a discarded variant of the backups' suspension. It passes on the kept one, so that starvation may still be reachable (`repeat-checks.md`).
 
 ## Leads, by reading
 
@@ -135,7 +142,6 @@ Each was judged by a model that did not write the change. The other checks that 
 | the resend index's test allows a whole shard | a resend that indexes other banks' requests too |
 | the control of `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` requires 16,384 transfers/s per hostile lane | an attack a fifth weaker than before |
 | the cold primary's wait is checked from 2 to 8 s only | a wait outside that period |
-| `large/capacity-*` pause for 45 s after their preload | a disk that is slow after heavy writing. No other model has checked this change |
 
 ## Seeds, planted bugs and scenarios
 
