@@ -87,3 +87,5 @@ any bank 9.5 s in `flapping-partition` with 1.3% duplicates, and 2.5 s in `banks
 - **A share is per node.** A bank between one node's share and f+2 times that must find further nodes, which takes it over 1 s at first.
 - **Duplicates after an outage** are 3.6 to 4.4% in the simulator. Most pairs are in lanes on different sides of the partition, within a few blocks.
 - **Banks that return** after 8 s at a third of the capacity cannot all be served in 3 s: the backlog alone takes 2.7 s, a receipt 0.25 s, and a handshake as long. With fair shares it is 4 s.
+
+`overload-onset.md` continues this.
