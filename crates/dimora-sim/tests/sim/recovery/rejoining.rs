@@ -17,7 +17,7 @@ struct Observations {
     acks: Vec<Tip>,
     ack_floors: Vec<Height>,
     master_floor: Option<Rank>,
-
+    first_master_prepare: Option<Rank>,
     reply_count: usize,
 }
 
@@ -29,6 +29,11 @@ impl Behavior for Observe {
         match message {
             PeerMessage::VoteVector(vote_vector) => {
                 observations.acks = vote_vector.acks.iter().map(|ack| ack.stored).collect();
+                let votes = vote_vector.votes[0];
+                if votes.prepare.height > 0 {
+                    (observations.first_master_prepare)
+                        .get_or_insert((votes.view, votes.prepare.height));
+                }
             }
             PeerMessage::Reply(_) => observations.reply_count += 1,
             _ => {}
@@ -127,6 +132,25 @@ fn copy_from_an_earlier_recovery_gets_new_floors() -> TestResult {
             assert!(*floor >= ack.height, "{floor}, {ack:?}");
         }
     }
+    Ok(())
+}
+
+/// With this window the lanes pass their floors long before the master does.
+#[test]
+fn node_that_has_lost_its_disk_prepares_nothing_up_to_its_vote_floor() -> TestResult {
+    let mut config = build_small_config(4, 4);
+    config.consensus.proposal_window = 256;
+    let (mut simulation, _) = start_cluster(config)?;
+    let observations = observe_node(&simulation);
+    wipe_and_recover(&mut simulation)?;
+    simulation.run_for(from_s(1))?;
+    let observations = observations.lock().unwrap();
+    let floor = observations.master_floor.expect("the node has a floor");
+    let first_prepare = (observations.first_master_prepare).expect("the node votes");
+    assert!(
+        first_prepare > floor,
+        "first_prepare {first_prepare:?}, floor {floor:?}"
+    );
     Ok(())
 }
 
