@@ -79,7 +79,7 @@ either five at once or one more each second. Generators were 2 to 43 ms late.
 | e7ebcb56 without 348eb91c | | 2 handovers and `lag` once |
 | e7ebcb56 | `lag` in 3 of 3 | `lag` in 6 of 6 |
 
-The control, a follower under the same loops, ended no view in three runs. With 12 or 30 loops at once the master of 7360c0b was replaced under `lag` in all four runs: its core thread got no tick for 0.6 s or more,
+The control, a follower under the same loops, ended no view in three runs. With six loops at once a master was replaced under `lag` in two of three runs, and with 12 or 30 in all four. In the two of those that were traced, its core thread got almost no tick for 0.6 s or more,
 which is a pause. No rule of its own can act then. The shorter polls of 348eb91c seem to bring that about with five loops.
 
 A starved primary proposes fewer and larger blocks, so its execution need not trail by 12. Its group commits took 40 to 100 ms against its peers' 1 to 3, and the peers announce theirs already. So it now also hands over when its commits
@@ -88,4 +88,4 @@ exceed twice those of 2f+1 peers by 30 ms, for a net 1.5 s. Counting ticks in pl
 ## The search
 
 With 4, 7 and 13 nodes, 960, 384 and 256 trials gave waits of 4.61, 4.72 and 6.32 s, and no complaint about a correct primary. In one trial a node did not complain within 1 s of the others.
-The primary sent its proposals to one node first, and the others only just reached the budget of `lag`. No bank waited over 1.5 s.
+Its strategy serves one node first, and the others only just reached the budget of `lag`. No bank waited over 1.5 s.
