@@ -67,6 +67,21 @@ With 13 nodes the rise is now -3, 9 and 3%, and about 13% if the reader shares t
 there (computed). Every quorum includes one of them, and the content is encrypted on a thread that also serves banks. The next steps are to repeat
 the pair, and then to spread the content over all nodes or pace it.
 
+## The 34% did not repeat
+
+Three more pairs of separate loads had a p99 of 383, 140 and 162 ms without a reader, and 225, 225 and 167 beside a backlog of 479,000 to 528,000 outcomes/s. So such a pair cannot resolve 10%. No thread of a node was over 72% busy,
+and all `banks` threads together took 7 to 28% of a core more. But 74 to 76% of the host was busy without a reader and 79 to 83% with it, and the nodes' threads waited for a processor in both.
+
+`benchmarks/watch.sh` now alternates within one load, and has a control that only keeps the reader's two processors busy. One run of five rounds, with 4 nodes at 250,000/s and a lateness of 5.5 ms:
+
+| period | quartiles of each second's p99, ms | rise of the median |
+|---|---|---|
+| no reader | 135, 150, 166 | |
+| a backlog, at 505,000 to 576,000 outcomes/s | 141, 164, 205 | 9% |
+| the control | 152, 177, 208 | 19% |
+
+The control costs the banks more than the reader does, so the rise is that of two more busy processors on a shared host, as far as one run shows. The upper quartile rose by 24%. The nodes' code is unchanged. A reader on another machine has not been measured.
+
 ## `ledger transfers` for all banks
 
 It merged the entries of every account, and a node allows 200 queries per second: with 2,400 banks the first 100 rows took 10.8 s. A query for many accounts would still need a binary search in each for `--from`. From the stream they take 0.14 s, also with `--from`, among 7.9 million transfers. For that, the end of a reservation carries its reference.

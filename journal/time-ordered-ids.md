@@ -96,7 +96,7 @@ in the empty ones, and the host withheld up to 50 s of processor time in those c
 
 On separate machines one run with these ids had a higher p99 than one with random ids. The storage benchmark does not show it: in blocks of 9,000 single transfers they take 1.71 µs against 1.78, and the slowest block 42 ms against 49.
 
-## The loss in memory is not the ledger's
+## The loss in memory did not repeat
 
 The guess was that the host backs a virtual machine's memory only at its first use, so that a run after a preload of 27 GB pays for fresh pages, and an empty run reuses those of the last one. So 100 GB were written
 and deleted first. Then `benchmarks/large_ledger.sh` ran alternately, offered 2.6 million transfers/s in requests of 100 for 10 s, with a profile of 5 s in each run. No code had changed.
@@ -109,3 +109,6 @@ and deleted first. Then `benchmarks/large_ledger.sh` ran alternately, offered 2.
 
 In the first two pairs every thread has the same share with and without the ids, `execute` 88 to 92% and `prepare` 41 to 44%. The only new thread is the scrub, with 0.4% of the host. In the last run the host took 46% of all
 processors. These runs do not separate the two causes, fresh memory and other tenants.
+
+**On a virtual disk the shipped scenario fails.** One run of `large/capacity-time-ordered`, cold and after its pause, saved 1,031,000/s of the 1,425,000 offered, with a p99 of 18.7 s and a lateness of 3.6 ms. Every transfer settled. The host withheld
+only 8 s, and `execute` was busy for about half of the load. The four nodes shared that disk, but its syncs were not recorded and no empty ledger ran beside it, so the cause is not established.
