@@ -51,7 +51,7 @@ pub struct NodeConfig {
     pub link_thread_count: NonZeroUsize,
     /// Only one of the threads runs unless there is a backlog.
     pub verifier_thread_count: NonZeroUsize,
-    /// The least time between two rounds of signature checks, which is halved once 16 wait. Larger
+    /// The least time between two rounds of signature checks, which is halved once 128 wait. Larger
     /// rounds cost less per signature.
     pub verify_interval: Duration,
     /// The least time between two polls of the control connections under a light load. The end of a group

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// The interval from `LARGE_BLOCK_TRANSFER_COUNT` on.
 const MIN_INTERVAL: Duration = Duration::from_micros(1500);
-const LARGE_BLOCK_TRANSFER_COUNT: usize = 512;
+const LARGE_BLOCK_TRANSFER_COUNT: usize = 4096;
 
 pub struct PollInterval {
     max_interval: Duration,
@@ -45,7 +45,7 @@ mod tests {
     fn interval_falls_with_the_last_block_and_never_exceeds_the_configured_one() {
         for (max_us, expected_us) in [(3000, [1500, 1500, 2250, 3000]), (500, [500; 4])] {
             let interval = PollInterval::new(Duration::from_micros(max_us));
-            let durations = [100_000, 512, 256, 0].map(|transfer_count| {
+            let durations = [100_000, 4096, 2048, 0].map(|transfer_count| {
                 interval.record_block(transfer_count);
                 interval.compute_duration()
             });

@@ -17,8 +17,8 @@ use dimora_types::SignedBatch;
 /// The signatures that one queue contributes to a round at a time, rounded up to whole batches.
 pub const SHARE_SIGNATURE_COUNT: usize = 256;
 
-/// A round of this size has amortized its wake-up, so it waits half the interval.
-const MEDIUM_ROUND_SIGNATURE_COUNT: usize = 16;
+/// A round of this size has amortized its wake-up and its fixed arithmetic, so it waits half the interval.
+const MEDIUM_ROUND_SIGNATURE_COUNT: usize = 128;
 
 /// The cost per signature falls little beyond this size, so a round this large starts at once.
 const FULL_ROUND_SIGNATURE_COUNT: usize = 1024;
@@ -192,7 +192,7 @@ pub(super) mod tests {
     fn medium_round_halves_the_interval() {
         let start = Instant::now();
         let mut jobs = Jobs::new(4, INTERVAL, start);
-        let deadlines = [15, 1].map(|request_count| {
+        let deadlines = [127, 1].map(|request_count| {
             jobs.push_batch(create_batch(1, request_count));
             jobs.get_deadline()
         });
