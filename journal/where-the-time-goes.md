@@ -266,3 +266,108 @@ A primary that hands over when its proposals trail the backups' would gain about
 
 **The questions.** Is main slower than 2eb2549 when the two alternate on one set of machines, with one Zipf distribution over all banks? Which of the intervals
 shortens the six steps at 250,000/s, and does a larger lane budget raise the capacity? One host cannot offer these rates to 13 nodes.
+
+A seventh set of machines. Each of the 2,400 banks has its exact Zipf 1.2 rate: the largest has a machine to itself, and the others go round the other seven by rank. Every run starts a new ledger, and lasts 10 to 20 s
+after a ramp of 3 s. Four nodes that lost 3 to 4.5 cores were replaced once, after the first pair of runs, and two to four others then lost as much. **Stolen** is the sum over the 13 nodes, of their 104 cores.
+The report now has a histogram, so a single figure is the percentile of all transfers. A range covers the banks' machines. The generators were 1 to 54 ms late at p99 at 250,000/s, and up to 165 ms at 450,000/s. There was no replacement.
+
+| offered/s | 7c4ed73: p50; p99 (stolen) | 2eb2549, in the same series |
+|---|---|---|
+| 250,000 | 281–308; 396–512 (22.6) | 268–307; 332–472 (19.8) |
+| 250,000 | 265–294; 335–462 (19.7), and 249–281; 307–475 (15.9) | 288–331; 359–1,281 (22.5) |
+| 450,000 | 622–5,577; 1,827–11,907 (21.2), and 358–390; 545–772 (13.8) | 422–512; 992–2,664 (13.7) |
+
+**It is the machines.** In each comparison at 250,000/s the build with less stolen time is faster, and at equal stolen time 7c4ed73 is faster at 450,000/s. Within one setting, over 31 runs at 250,000/s,
+**the p50 rises by 6.1 ms per stolen core**, and it is 271 ms at 17. The line crosses 250 ms near 13.5 stolen cores. No run had fewer than 13, so it says nothing of dedicated machines.
+
+A node that loses 4 cores still has one idle. What it lacks is prompt wake-ups: its group commit takes 8 to 21 ms instead of 2, and a message reaches its core 12 to 25 ms late instead of 2.
+The quorums avoid such nodes, at a price: the primary's three nearest sites have ten nodes, so with two slow ones each vote waits for the farthest site.
+
+### Shorter intervals
+
+The last column is the mean p50 after moving each run along that line to 17 stolen cores. More wake-ups also raise the stolen time, so it may flatter the short intervals.
+
+| 250,000/s | p50 of each run (stolen) | at 17 |
+|---|---|---|
+| defaults | 294 (22.6), 280 (19.7), 264 (15.9), 320 (23.9), 283 (18.1), 279 (19.6), 320 (24.1), 262 (14.8), 273 (17.6) | 270 |
+| a scheduler slice of 0.3 ms for `core`, `commit`, `links`, `banks` and the syncs | 281 (17.2), 277 (17.7), 273 (17.7) | 274 |
+| acks after 4 ms instead of 10 | 256 (13.2) | 279 |
+| proposals every 12 ms | 256 (15.2) | 267 |
+| proposals every 10 ms, acks after 5 | 296 (20.3), 256 (15.1), 245 (14.4) | 268 |
+| polls, wake-ups and signature rounds two to three times as often | 257 (15.3), 267 (15.8), 285 (20.0), 250 (13.8) | 270 |
+| that, and proposals every 10 ms | 267 (18.9), 258 (17.4), 251 (14.4) | 259 |
+| that, and acks after 4 or 5 ms too | 269 (19.4), 309 (23.8), 264 (17.9), 264 (17.6), 273 (18.9), 275 (19.9), 261 (16.6) | 260 |
+
+So everything together gains about 10 ms, or what 1.6 stolen cores cost. In the traces, a certificate waits 8 ms for its proposal instead of 15, and a block of half the size executes in 8 ms instead of 11.
+We had expected the slices to gain 5 ms, since ready threads wait for a core for over 1 s per second. That wait is mostly the hypervisor's.
+
+0c8afb8 lets only the master propose every 10 ms, from 100,000 requests/s. It ran with polls every 1.5 ms, in four alternating pairs at each rate:
+
+| | 20 ms | 10 ms |
+|---|---|---|
+| 250,000/s, p50 (stolen) | 330 (25.1), 286 (19.0), 283 (17.4), 282 (20.8) | 277 (19.7), 309 (22.2), 278 (20.8), 255 (17.0) |
+| 450,000/s with twice the lane budget, p99 (stolen) | 929 (15.6), 1,043 (17.9), 768 (16.5), 902 (14.7) | 1,381 (16.6), 1,901 (15.1), 2,551 (16.8), 1,096 (14.2) |
+
+It gains about 11 ms at 250,000/s, and **breaks the p99 at 450,000/s**. So did all short intervals together, in three more pairs: 1,063, 1,146 and 1,321 ms against 1,095, 607 and 778.
+We did not trace why. Each proposal costs the starved nodes three more wake-ups, and the limits that count blocks last half as long. A node has no measure of the cluster's spare capacity, and a band of rates would fit only these machines. So 4bff60b removes it.
+
+At 450,000/s the limit that was reached was the table of pending requests, of which one bank could hold half. With twice the lane budget nine runs had a p99 of 567 to 1,095 ms. One bank may now hold four fifths of the table, which leaves the bound on a hostile lane as it was.
+
+### The reference load
+
+One quiet host of 32 processors without AVX-512, `scenarios/reference.toml` for 10 s with live signing, in three alternating rounds. Other tenants disturbed the first. The generators were 1.3 to 2.9 ms late.
+
+| | p50, ms | cores of the nodes |
+|---|---|---|
+| 2d7b256 | 233, 217, 213 | 16.7, 15.6, 14.8 |
+| before | 257, 236, 233 | 13.8, 12.1, 11.2 |
+| polls every 1.5 ms | 233, 232, 230 | 13.1, 12.6, 12.0 |
+| **and signature rounds every 3 ms** | 231, 227, 227 | 13.4, 12.2, 12.2 |
+| instead, the master proposes every 10 ms | 231, 225, 223 | 14.6, 13.4, 13.0 |
+
+The bold row is 10 to 14 ms above 2d7b256, within the allowed 15, for about half a core. It was measured with fixed intervals. 348eb91 reaches them from blocks of 512 transfers and rounds of 16 signatures, so that 2,500/s keeps nearly the long ones.
+
+**That commit was reverted, so the rise is 19 to 20 ms, and misses its limit.** We had not tried it on a starved master. With 4 nodes at 4,000 requests/s of 20 transfers, and the master on one core beside five busy loops,
+it was replaced under `lag` in 8 of 8 alternating runs with the commit, and in none of 4 without, of which one had a handover. Another tester counted 3 of 3 against 1 of 3. The polls of 4 nodes are unchanged, so the signature rounds are the cause. How, we did not trace.
+The shorter polls alone gain 3 to 5 ms, and were not tried on a starved master of 13 nodes.
+
+## The final runs
+
+**The question.** Which targets does the release meet with one Zipf distribution over all banks? An eighth set of machines, loaded as the seventh. Two nodes that lost 2 to 4 cores were replaced once, before these runs,
+and one of the new ones lost 3 to 4 throughout. The banks' machines lost up to 4.7 cores each, which the latencies include. One run each, in this order, but for the pairs below.
+e0c5fa4 and 7628a2a include 348eb91. From about 200,000/s the intervals are short without it too.
+
+| build | offered/s | p50, ms | p99, ms | longest | lateness | stolen |
+|---|---|---|---|---|---|---|
+| e0c5fa4, the new nodes' first run, 15 s; 432,000 settle | 450,000 | 706 | 8,035 | 11,958 | 2–103 | 19.1 |
+| e0c5fa4; four leaders in a row censor one bank, and are replaced 1.2 to 1.7 s apart | 150,000 | 259 | 1,175 | 1,987 | 1–11 | 19.3 |
+| e0c5fa4; the master orders 75% | 270,000 | 282 | 2,662 | **5,286** | 2–106 | 16.3 |
+| e0c5fa4; the master holds one small bank, and is replaced after 1.7 s. The evidence names it 43rd of 230 | 270,000 | 303 | 631 | 1,990 | 3–43 | 20.7 |
+| e0c5fa4; 45% from one bank | 250,000 | 268 | 425 | 1,329 | 2–45 | 16.9 |
+| e0c5fa4; the master's site loses power | 150,000 | 600 | 4,409 | **8,156** | 3–39 | 15.3 |
+| 7360c0b; the same, at seven machines | 150,000 | 483–573 | 2,440–3,627 | **5,048** | 1–20 | 20.3 |
+| 7360c0b; the master orders 75% | 270,000 | 270–318 | 1,233–1,814 | 2,940 | 1–50 | 18.4 |
+| 7360c0b, 15 s | 450,000 | 462–595 | 1,116–1,686 | 2,245 | 2–110 | 17.9 |
+| e0c5fa4, 15 s | 450,000 | 370 | 682 | 1,311 | 1–90 | 13.8 |
+| e0c5fa4, 20 s; 501,000 settle | 520,000 | 614 | 2,651 | 11,104 | 4–435 | 15.8 |
+| 7628a2a; the master orders 75% | 270,000 | 282 | 1,390 | 2,620 | 1–40 | 18.0 |
+| 7628a2a; the master's site loses power | 150,000 | 473 | 3,059 | **7,254** | 1–34 | 16.2 |
+| 7628a2a, **30 minutes** | 250,000 | **272** | 405 | 1,518 | 5–31 | 15.1 |
+
+The 30 minutes settled all 450,365,528 transfers with no replacement or handover, and every closing balance was right. A node used at most 1,183 MiB, and 2.6 cores on average. **The p50 misses its 250 ms by 22**, on a floor of about 155.
+The mean of the seconds' medians was 252 to 298 ms by minute. It follows the stolen time, at 4.7 ms per core with a correlation of 0.76, and the least of both was in the last minute: 252 ms at 10.1 cores.
+
+The master at 75% lost its view after 2.3 s, and its successor's first receipt came after 3.0 s. The wait of 5.3 s came with the changes for overloads between 7360c0b and e0c5fa4, and went with their partial removal in 7628a2a.
+
+**A site that loses power misses its 5 s.** The earlier 2.9 s were with killed processes, whose hosts reset the connections, and with small banks. Here the four machines fall silent and drop their unsynced writes. The view ends after 1.5 s, and the
+banks of the other sites wait at most 3.9 s in 7628a2a. The largest bank is in the lost site, and sends 33,000/s. In the third to seventh second it settles 42,000, 19,000, 19,000, 30,000 and 99,000, while every node refuses requests from a full admission queue.
+The nine nodes compute on under 2 cores each, but every certificate needs all of them, and one loses 4 cores. The admission windows probably take that delay for a queue; we did not trace it. The four nodes voted 9 to 12 s after their restart, and every closing balance was right.
+
+In the run of 7360c0b our script stopped the nodes during the banks' closing reads. So one machine has no report, and another did not get the evidence.
+
+Three alternating pairs at 350,000/s for 12 s. The figures of 2d7b256 are from the progress lines, since its check reads every statement and did not finish in the time that we gave it.
+
+| | settled/s | p50, ms | p99, ms | stolen |
+|---|---|---|---|---|
+| e0c5fa4 | all | 317, 274, 301 | 476, 396, 503 | 17.3, 12.4, 15.0 |
+| 2d7b256 | 241,000, 235,000, 222,000 | 622 to 9,224 in the last second | 2,618 to 15,504 in each machine's worst second | 12.9, 14.2, 16.1 |
