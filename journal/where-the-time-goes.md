@@ -353,9 +353,15 @@ e0c5fa4 and 7628a2a include 348eb91. From about 200,000/s the intervals are shor
 | 7628a2a; the master orders 75% | 270,000 | 282 | 1,390 | 2,620 | 1–40 | 18.0 |
 | 7628a2a; the master's site loses power | 150,000 | 473 | 3,059 | **7,254** | 1–34 | 16.2 |
 | 7628a2a, **30 minutes** | 250,000 | **272** | 405 | 1,518 | 5–31 | 15.1 |
+| 7628a2a, 60 s | 450,000 | 361 | 713 | 1,739 | 2–60 | 14.1 |
+| the same | 450,000 | 342 | 567 | 1,608 | 2–58 | 12.4 |
+| the same, with time-ordered ids | 450,000 | 330 | 506 | 1,462 | 2–83 | 12.7 |
+| the same, with random ids | 450,000 | 322 | 625 | 1,601 | 1–48 | 11.2 |
 
 The 30 minutes settled all 450,365,528 transfers with no replacement or handover, and every closing balance was right. A node used at most 1,183 MiB, and 2.6 cores on average. **The p50 misses its 250 ms by 22**, on a floor of about 155.
 The mean of the seconds' medians was 252 to 298 ms by minute. It follows the stolen time, at 4.7 ms per core with a correlation of 0.76, and the least of both was in the last minute: 252 ms at 10.1 cores.
+
+**450,000/s holds in all four runs of 60 s**, with no replacement and at most 1,676 MiB. A transfer costs a node 7.9 µs. Time-ordered ids no longer have the higher p99. With 18 or more stolen cores, the shorter runs of earlier builds missed the p99.
 
 The master at 75% lost its view after 2.3 s, and its successor's first receipt came after 3.0 s. The wait of 5.3 s came with the changes for overloads between 7360c0b and e0c5fa4, and went with their partial removal in 7628a2a.
 
