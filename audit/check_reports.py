@@ -47,11 +47,7 @@ def check_transfer(
     if previous := model.latest_outcomes.get((row.payer, row.id)):
         if previous.status != "pending" or row.status == "pending":
             yield Violation("repeated_outcome", f"{previous}, {row}")
-        is_suspended = row.payer in model.suspended_banks
-        forbidden_reason = None if is_suspended else "payer_suspended"
-        is_valid = (
-            row.reason in (None, *RELEASE_REASONS) and row.reason != forbidden_reason
-        )
+        is_valid = row.reason in (None, *RELEASE_REASONS)
     else:
         reasons = model.list_reasons(row, earlier_amount)
         is_valid = row.reason in (*reasons, "expired", "linked_transfer_failed")

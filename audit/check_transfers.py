@@ -25,6 +25,11 @@ class KeyHistory:
         calls = (call for call in self.calls if call.status != "unknown")
         return [call for call in calls if call.reason != "id_conflict"]
 
+    def is_lost_with_its_id_window(self) -> bool:
+        """Returns whether a rolled-back transfer was too old to be sent again."""
+        reasons = {call.reason for call in self.calls}
+        return reasons >= {"rolled_back", "created_too_long_ago"}
+
     def find_executed(self) -> set[Transfer]:
         """Returns the payment details that the ledger claims to have executed."""
         answers = self.list_answers()
@@ -60,8 +65,7 @@ def find_entry_violation(item: KeyHistory, transfer: Transfer) -> str | None:
     if last.kind == "transfer":
         is_valid = "accept" in call_kinds and not is_expired
     else:
-        is_forbidden = any(call.reason == "payer_suspended" for call in item.calls)
-        is_valid = "reject" in call_kinds or is_expired or is_forbidden
+        is_valid = "reject" in call_kinds or is_expired
     return None if is_valid else "wrong_resolution"
 
 
@@ -167,6 +171,8 @@ def check_transfers(
                 yield Violation("unsent_but_executed", str(item))
             continue
         executed = item.find_executed()
+        if not executed and not item.entries and item.is_lost_with_its_id_window():
+            continue
         if len(executed) != 1:
             rule = "undetected_conflict" if executed else "unanswered_transfer"
             yield Violation(rule if item.calls else "phantom_transfer", str(item))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .history import Command, Json, Observation, Rollback
-from .node import Node
+from .node import Node, NodeFaults
 from .operators import Operators
 from .workload import Workload
 
@@ -38,6 +38,20 @@ class Disaster:
         await node.owner.run_checked("backup", "create", node.data_directory, path)
         return path
 
+    async def export_sources(
+        self, survivors: list[Node], directory: Path
+    ) -> list[object]:
+        """Does step 2. Returns the reports, and the backup of the highest disk."""
+        reports = [directory / f"node-{node.index}.report" for node in survivors]
+        heights = {}
+        for node, report in zip(survivors, reports, strict=True):
+            result = await node.owner.run_checked(
+                "resume", "export", "--config", node.config_path, "--output", report
+            )
+            heights[node] = result["certified_height"]
+        highest = max(heights, key=lambda node: heights[node])
+        return [*reports, await self.create_backup(highest, directory)]
+
     async def lose_disks(self, lost_nodes: list[Node], has_lost_key: bool) -> None:
         """At least f+1 nodes keep their disks, so no saved transfer may be lost."""
         cluster, directory = self.cluster, self.create_directory()
@@ -48,16 +62,7 @@ class Disaster:
             cluster.start_nodes()
             await self.observe_stall()
             await cluster.stop_nodes(cluster.nodes, signal.SIGTERM)
-            heights = {}
-            for node in survivors:
-                report = directory / f"node-{node.index}.report"
-                result = await node.owner.run_checked(
-                    "resume", "export", "--config", node.config_path, "--output", report
-                )
-                heights[node, report] = result["certified_height"]
-            highest, _ = max(heights, key=lambda it: heights[it])
-            options: list[object] = [report for _, report in heights]
-            options.append(await self.create_backup(highest, directory))
+            options = await self.export_sources(survivors, directory)
             if has_lost_key:
                 node = lost_nodes[0]
                 for path in node.owner.directory.glob("node.key*"):
@@ -65,6 +70,24 @@ class Disaster:
                 key = await cluster.create_key(node.key_path)
                 options += ["--node-key", f"{node.index}={key}"]
             await self.resume_ledger(directory, options)
+
+    async def lose_disks_in_power_loss(self) -> None:
+        """Of the f+1 surviving disks, f were cut off, so one alone has the last saved transfers."""
+        cluster, directory = self.cluster, self.create_directory()
+        survivors = cluster.random.sample(cluster.nodes, cluster.max_faulty + 1)
+        lagging_indices = [node.index for node in survivors[1:]]
+        async with self.operators.lock:
+            cluster.network.set_isolated(lagging_indices, True)
+            self.history.injected_faults["cut_off"] += len(lagging_indices)
+            survivors[0].set_faults(NodeFaults(sync_delay_ms=30))
+            await asyncio.sleep(cluster.random.uniform(3, 8))
+            await cluster.cut_power(cluster.nodes)
+            survivors[0].set_faults(NodeFaults())
+            cluster.network.set_isolated(lagging_indices, False)
+            cluster.wipe_disks([it for it in cluster.nodes if it not in survivors])
+            await self.resume_ledger(
+                directory, await self.export_sources(survivors, directory)
+            )
 
     async def lose_all_disks(self, source: Node) -> None:
         """Only an older backup of `source` is left, so the blocks after it are rolled back."""
@@ -105,7 +128,10 @@ class Disaster:
         return confirmation
 
     async def resume_ledger(self, directory: Path, plan_options: list[object]) -> Json:
-        """Does steps 3 to 6. 2f+1 random owners install first, and the others after the start."""
+        """Does steps 3 to 6. 2f+1 random owners install first, and the others after the start.
+
+        The testbed's nodes lose power in the era's first second.
+        """
         cluster, product = self.cluster, self.cluster.operators
         record = directory / "record.json"
         plan: Json = await product.run_checked(
@@ -125,6 +151,10 @@ class Disaster:
         for node in nodes:
             shutil.copy(product.cluster_path, node.owner.directory)
         cluster.start_nodes(early)
+        if cluster.testbed_binary:
+            await asyncio.sleep(cluster.random.uniform(0, 1))
+            await cluster.cut_power(early)
+            cluster.start_nodes(early)
         for node in late:
             await self.install_record(node, directory)
         cluster.start_nodes()

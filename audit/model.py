@@ -9,7 +9,7 @@ DAILY_FIELDS = (
     *("debits", "credits", "debit_count", "credit_count", "fundings", "withdrawals"),
     *("insufficient_funds_count", "insufficient_funds_amount"),
 )
-RELEASE_REASONS = ("expired", "rejected_by_payee", "payer_suspended")
+RELEASE_REASONS = ("expired", "rejected_by_payee")
 
 
 @dataclass
@@ -29,7 +29,7 @@ class Model:
 
         `earlier_amount` is what the preceding members of its failed chain would have paid.
         """
-        if row.payer in self.suspended_banks:
+        if row.payer in self.suspended_banks and row.amount:
             return ["payer_suspended"]
         reasons: list[str | None] = []
         if row.return_of and row.amount:

@@ -169,11 +169,11 @@ class Operators:
         listing = await self.product.run_checked(
             "ledger", "commands", *self.key_options
         )
-        # A number that a resumption has skipped is listed without a digest.
+        # A number that a resumption has skipped is listed with a digest of zeros.
         self.history.listed_commands = [
             parse_outcome(row, "command")
             for row in listing["commands"]
-            if row["digest"]
+            if row["digest"].strip("0")
         ]
         return int((await self.read_positions(*self.key_options))["height"])
 

@@ -149,9 +149,10 @@ async def record_and_check(options: argparse.Namespace) -> list[Violation]:
     except (ExceptionGroup, RuntimeError, TimeoutError) as error:
         traceback.print_exception(error)
         run.violations.append(Violation("incomplete_run", repr(error)))
-    if options.history:
-        run.history.save(options.history)
-    if not run.history.calls:
+        # Its statements and its stream end early, so every other rule would fail too.
         return run.violations
+    finally:
+        if options.history:
+            run.history.save(options.history)
     print_summary(run.history)
     return run.violations + list(check_history(run.history))

@@ -116,6 +116,7 @@ class Steps:
             "power_loss_on_slow_disks": self.cut_power_on_slow_disks,
             "power_loss_at_cut_off": partial(self.close_day, cut),
             "power_loss_beside_busy_bank": partial(self.stop_all_beside_busy_bank, cut),
+            "power_loss_and_lose_disks": self.disaster.lose_disks_in_power_loss,
             "censor": partial(faults.attack_as_master, {"kind": "censor", **censored}),
             "throttle": partial(
                 faults.attack_as_master, {"kind": "throttle", "ratio": 0.75}
