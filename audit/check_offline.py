@@ -105,22 +105,23 @@ async def check_receipts(
 
 
 async def check_evidence(
-    product: Product, history: History, generator: random.Random
+    product: Product,
+    history: History,
+    skipped_views: set[int],
+    generator: random.Random,
 ) -> list[Violation]:
-    """Checks the evidence of each view whose faulty master was replaced."""
-    violations = []
-    views = [
-        fault.first_view
-        for fault in history.faults
-        if fault.is_master_affected and not fault.is_quorum_lost
-    ]
-    for view in views:
+    """Every ended view has valid evidence. One of `skipped_views` may have none."""
+    violations, verified_count = [], 0
+    replaced_views = {it.first_view for it in history.faults if it.is_master_affected}
+    view_count = (await product.run_command("status"))[1]["view"]
+    for view in range(view_count):
         exit_code, evidence = await product.run_command("watchdog", "export", view)
         if exit_code == 0:
             violations += await check_document(product, "evidence", evidence, generator)
-        else:
+            verified_count += 1
+        elif view not in skipped_views - replaced_views:
             violations.append(Violation("missing_evidence", f"{view}: {evidence}"))
-    print(f"verified the evidence of {len(views)} views")
+    print(f"verified the evidence of {verified_count} of {view_count} views")
     return violations
 
 

@@ -1,7 +1,7 @@
 """Checks every answer about a transfer against the other answers and the payer's statement."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -10,7 +10,7 @@ from .history import Call, Entry, History, Key, Transfer, Violation
 from .model import RELEASE_REASONS
 
 MODEL_REASONS = ("payer_suspended", "original_not_found", "return_too_large")
-"""`check_reports` judges these, since they depend on the order in the stream."""
+"""`check_reports` judges these exactly, if the history has a stream."""
 
 
 @dataclass
@@ -81,6 +81,8 @@ def find_answer_violation(item: KeyHistory, transfer: Transfer) -> str | None:
         return kind in heights and call.height in (None, heights[kind])
 
     for call in answers:
+        if not (call.height or transfer.message_type):
+            return "missing_height"
         if call.status in kinds and not has_entry(kinds[call.status], call):
             return "lost_transfer"
         is_released = call.reason in RELEASE_REASONS and has_entry("release", call)
@@ -130,6 +132,31 @@ def is_rejection_justified(
             times = (entry.time_ms for entry in item.entries[1:])
             return 0 < transfer.expires_at_ms <= min(times, default=math.inf)
     return call.reason in MODEL_REASONS
+
+
+def check_rejections_without_stream(keys: dict[Key, KeyHistory]) -> Iterator[Violation]:
+    """Judges `MODEL_REASONS` by the answers alone. No bank is suspended in such a run."""
+    returned_amounts: Counter[Key] = Counter()
+    for entry in (entry for item in keys.values() for entry in item.entries):
+        returned_amounts[entry.counterparty, entry.return_of] += entry.amount
+    for item in keys.values():
+        for call in (it for it in item.calls if it.reason in MODEL_REASONS):
+            key = (call.transfer.payee, call.transfer.return_of)
+            original_calls = keys.get(key, KeyHistory()).calls
+            first_sent_s = min(it.start_s for it in item.calls)
+            is_found = any(
+                it.status == "settled" and it.end_s < first_sent_s
+                for it in original_calls
+            )
+            total = returned_amounts[key] + call.transfer.amount
+            is_justified = {
+                "original_not_found": bool(call.transfer.return_of) and not is_found,
+                "return_too_large": any(
+                    total > it.transfer.amount for it in original_calls
+                ),
+            }
+            if not is_justified.get(call.reason or ""):
+                yield Violation("unjustified_rejection", str(item))
 
 
 def check_id_window(history: History) -> Iterator[Violation]:

@@ -11,7 +11,12 @@ from .check_reports import check_reports
 from .check_rollbacks import check_cursor_refusals, discard_rolled_back_answers
 from .check_stream import check_stream
 from .check_timing import check_faults, check_real_time_order, group_refusal_times
-from .check_transfers import check_id_window, check_transfers, group_by_key
+from .check_transfers import (
+    check_id_window,
+    check_rejections_without_stream,
+    check_transfers,
+    group_by_key,
+)
 from .history import Fault, History, Violation
 
 
@@ -33,6 +38,8 @@ def check_history(history: History) -> Iterator[Violation]:
     if history.genesis_balances:
         yield from check_stream(history, keys)
         yield from check_reports(history)
+    else:
+        yield from check_rejections_without_stream(keys)
 
 
 def print_outage(history: History, outage: Fault) -> None:

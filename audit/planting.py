@@ -77,6 +77,15 @@ def list_bank_errors() -> list[PlantedError]:
         ),
         ("executed_twice", "a repeat is no duplicate", add_late_call(is_settled)),
         (
+            "missing_height",
+            "an answer has no height",
+            alter_row(
+                "calls",
+                lambda it: is_settled(it) and not it.transfer.message_type,
+                height=None,
+            ),
+        ),
+        (
             "stale_status",
             "a saved transfer is not found",
             add_late_call(

@@ -102,9 +102,6 @@ class Run:
             self.violations += await check_document(
                 operators.product, "positions", close, self.random
             )
-        self.violations += await check_evidence(
-            operators.product, self.history, self.random
-        )
 
     async def record_local(self) -> None:
         options, product, seed = self.options, self.product, self.options.seed
@@ -127,6 +124,9 @@ class Run:
             )
             follower.cancel()
         await self.check_clearing_house(operators, regulator)
+        self.violations += await check_evidence(
+            operators.product, self.history, steps.skipped_views, self.random
+        )
         await self.verify_receipts()
         await cluster.stop_nodes(cluster.nodes, signal.SIGTERM)
         for day in operators.closed_days:

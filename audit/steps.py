@@ -45,6 +45,8 @@ class Steps:
         self.importer = importer
         self.testbed_binary = testbed_binary
         self.disaster = Disaster(self.cluster, operators, workload)
+        self.skipped_views: set[int] = set()
+        """Those that a bar or a resumption may have ended, which leaves no evidence."""
         self.production_steps = self.list_production_steps()
         self.testbed_steps = self.list_testbed_steps()
         stop, node_count = self.cluster.stop_nodes, len(self.cluster.nodes)
@@ -156,6 +158,9 @@ class Steps:
             elapsed_s = time.monotonic() - start_s
             print(f"{elapsed_s:.0f} s, view {status['view']}: {name}", flush=True)
             await steps[name]()
+            if name == "bar_master" or "lose_" in name:
+                last_view = (await self.cluster.wait_until_all_vote())["view"]
+                self.skipped_views.update(range(status["view"], last_view))
             self.history.injected_faults["steps"] += 1
         await self.cluster.wait_until_all_vote("--history")
 

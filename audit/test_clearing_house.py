@@ -181,6 +181,7 @@ class ClearingHouseTest(unittest.TestCase):
                     debtor="",
                 ),
             ),
+            ("missing_height", alter_row("calls", excess, height=None)),
             ("wrong_message", remove_row("messages", is_any)),
             (
                 "wrong_message",
@@ -203,8 +204,26 @@ class ClearingHouseTest(unittest.TestCase):
                 plant(history)
                 self.assertIn(rule, list_rules(history))
 
+    def test_rejections_are_judged_without_a_stream(self) -> None:
+        excess = has_reason("return_too_large")
+        for is_justified, changes in (
+            (True, {}),
+            (False, {"transfer": EXCESS_RETURN._replace(amount=20)}),
+            (False, {"reason": "original_not_found"}),
+            (True, {"reason": "original_not_found", "start_s": 2.4}),
+            (False, {"reason": "payer_suspended"}),
+        ):
+            with self.subTest(changes=changes):
+                history = build_history()
+                history.genesis_balances.clear()
+                history.calls.pop()
+                alter_row("calls", excess, **changes)(history)
+                expected = set() if is_justified else {"unjustified_rejection"}
+                self.assertEqual(list_rules(history), expected)
+
     def test_rollback_withdraws_only_earlier_answers_above_its_base(self) -> None:
         lost = Call(SUSPENDED, "submit", 5.6, 5.7, "settled", None, 6, False)
+        message = SUSPENDED._replace(message_type="pacs.008")
         kept_read = Read("b", 5.0, 5.5, 5, 120, 0, 0, 2)
         for is_lost, call, rollback in (
             (False, lost, Rollback(5, 5.9)),
@@ -220,6 +239,9 @@ class ClearingHouseTest(unittest.TestCase):
             with self.subTest(call=call, rollback=rollback):
                 history = build_history()
                 history.calls.append(call)
+                history.calls[-2:] = (
+                    it._replace(transfer=message) for it in history.calls[-2:]
+                )
                 history.reads.append(kept_read)
                 history.rollbacks.append(rollback)
                 rules = list_rules(history)
