@@ -18,7 +18,9 @@ from .product import Product
 GENESIS_BALANCE = 100_000_000
 OPERATOR_NAMES = ("ann", "ben", "cy")
 THRESHOLD = 2
-REJOIN_TIMEOUT = "120s"
+REJOIN_TIMEOUT = "90s"
+HISTORY_TIMEOUT = "10m"
+"""As in the guides."""
 
 
 def get_bic(bank: str) -> str:
@@ -137,10 +139,18 @@ class Cluster:
         ]
         return status
 
+    async def wait_for_status(self, timeout: str, *options: str) -> tuple[int, Json]:
+        result = await self.operators.run_command("status", "--wait", timeout, *options)
+        self.record_exits()
+        return result
+
     async def wait_until_all_vote(self, *options: str) -> Json:
-        try:
-            arguments = ("status", "--wait", REJOIN_TIMEOUT, *options)
-            status: Json = await self.operators.run_checked(*arguments)
-        finally:
-            self.record_exits()
+        """All nodes must vote within `REJOIN_TIMEOUT`. Only the history may take longer."""
+        exit_code, status = await self.wait_for_status(REJOIN_TIMEOUT)
+        are_all_voting = not exit_code or status["voting_node_count"] == len(self.nodes)
+        needs_history = bool(options) or status["is_history_at_risk"]
+        if are_all_voting and needs_history:
+            exit_code, status = await self.wait_for_status(HISTORY_TIMEOUT, *options)
+        if exit_code != 0:
+            raise RuntimeError(f"`status --wait` exited with {exit_code}: {status}")
         return status
