@@ -60,6 +60,18 @@ def group_refusal_times(history: History, outage: Fault) -> dict[str, list[float
     return times
 
 
+def get_refusal_deadline_s(history: History, outage: Fault, payer: str) -> float:
+    """The limit starts later only for a payer that submits nothing in the outage's first second."""
+    first_start_s = min(
+        call.start_s
+        for call in history.calls
+        if (call.kind, call.transfer.payer) == ("submit", payer)
+        and call.end_s > outage.start_s
+        and not call.has_receipt
+    )
+    return max(outage.start_s, first_start_s - 1) + REFUSAL_LIMIT_S
+
+
 def check_refusals(history: History, outage: Fault) -> Iterator[Violation]:
     times_by_payer = group_refusal_times(history, outage)
     if not times_by_payer:
@@ -67,7 +79,7 @@ def check_refusals(history: History, outage: Fault) -> Iterator[Violation]:
     for payer, times in times_by_payer.items():
         if not times or min(times) >= outage.end_s:
             yield Violation("no_refusal", f"{outage}, {payer}")
-        elif min(times) > outage.start_s + REFUSAL_LIMIT_S:
+        elif min(times) > get_refusal_deadline_s(history, outage, payer):
             yield Violation("late_refusal", f"{outage}, {payer} at {min(times)} s")
         if times and max(times) > outage.end_s + REFUSAL_LIMIT_S:
             yield Violation("stale_refusal", f"{outage}, {payer} at {max(times)} s")

@@ -164,6 +164,20 @@ class CheckerTest(unittest.TestCase):
                 violations = check_history(history)
                 self.assertEqual([violation.rule for violation in violations], rules)
 
+    def test_refusal_limit_of_an_idle_bank_runs_from_its_submission(self) -> None:
+        for rules, start_s, end_s in (
+            (["late_refusal"], 10.9, 15.1),
+            ([], 13, 16.9),
+            (["late_refusal"], 13, 17.1),
+        ):
+            with self.subTest(start_s=start_s, end_s=end_s):
+                history = build_history()
+                history.faults.append(Fault("outage", 10, 30, False, True, 1, 1))
+                answer = ("unknown", "no_quorum", None, False)
+                history.calls.append(Call(PAID, "submit", start_s, end_s, *answer))
+                violations = check_history(history)
+                self.assertEqual([violation.rule for violation in violations], rules)
+
     def test_partial_chain_is_detected(self) -> None:
         history = build_history()
         for statement in history.statements.values():
