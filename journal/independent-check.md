@@ -396,3 +396,64 @@ call took 3.1 s. Its steady traffic was only 9 Mbit/s, so that does not cancel t
 
 Not fixed: a bank tries no further node once its six best report no quorum. That takes four hostile and two isolated nodes, which is
 beyond what progress is promised for. The wire version stayed at 1 although the fetch messages changed, since no format has been released.
+
+## The check of 0.3.0
+
+A model that had written none of the system took the promises from the brief and the docs. `audit local` no longer started, because it wiped a
+founded cluster, and its record had only JSON transfers under kills and pauses. It now covers messages, returns, recalls, batches, suspended debits, closes,
+the stream, bars, snapshots, several entry nodes, overload refusals and resumptions, also under partitions, power loss and hostile nodes.
+
+| option | verdict |
+|---|---|
+| gateways beside a testbed scenario | rejected: the runner owns the nodes, so no step could resume the ledger, and its checker would see phantom transfers |
+| the testbed's node process under the audit's own runner | chosen for power loss and hostile nodes. It ties `audit/node.py` to that process's pipe. The other 34 steps run the production binary |
+| partitions by proxies in Python | rejected: nodes also dial former addresses. A network namespace per node needs no proxy |
+| judge rejections by the statements alone | not enough for returns and suspensions. The stream has the exact order, so a model replays it, and the stream is tied to every answer and statement |
+
+### The final runs, on 4a3cc3ab
+
+Four clusters ran side by side on 5 cores of a host with a load average of 70 to 130, at 200 transfers/s each, with the data in tmpfs. The 53 steps were divided among them.
+dafbcbd6, which changes three constants of the node's pipeline, landed during the runs.
+
+| | 4 nodes; seeds 41 to 43 | 7 nodes; seeds 71, 72 |
+|---|---|---|
+| steps with a verdict | 52 | 53 |
+| transfers; calls | 222,255; 307,699 | 283,448; 379,882 |
+| of those calls, on payments that were sent as messages | 18,735 | 24,054 |
+| imported rows, about; closes; resumptions | 60,000; 3; 4 | 60,000; 3; 4 |
+| nodes killed; terminated; paused; cut off | 86; 17; 6; 5 | 156; 29; 10; 9 |
+| nodes that lost power; were hostile; had a wrong clock | 80; 7; 4 | 140; 15; 7 |
+| empty; old; bit-flipped disks; restored backups | 21; 2; 1; 2 | 38; 4; 4; 2 |
+| lost, doubled or wrong answers; leaks | 0; 0 | 0; 0 |
+| other violations | 1 aborted run, 2 `late_refusal` | 8 `stale_refusal`, of one outage |
+| planted errors that were detected | 74 of 74, in the history of seed 41 | not run |
+
+- **The aborted run** is finding 6, in `kill_all_and_flip`. That step was not repeated. The 12 steps before it had no verdict, so they ran again, and the 14 after it ran on a new cluster.
+- **`late_refusal`** was the checker's error. It counted from the outage's start for banks that first submitted 2.8 and 3.2 s into it, and were refused 3.0 s later. Both histories pass the corrected rule.
+- **`stale_refusal`:** refusals ended 5.2 s after a restart of all nodes, against 5 s. The fifth node's recovery alone took 3.9 s, while a scenario ran on the same cores. In the three other restarts of all nodes they ended after 1.3 to 1.5 s.
+
+13 nodes ran only on 37ff2b32, where finding 4 ended the run in its 39th step, without a verdict on its answers.
+Seven earlier runs on 7360c0b, with 4 and 7 nodes, had 1.9 million calls, 5.1 million rows in one run's imports and 21 resumptions. Their only fault of the product was finding 1.
+One of them lost 2 of 4 disks in a power loss 12 times in a row, each time while one of the two survivors was cut off.
+
+### Findings
+
+| # | fault | found by | state |
+|---|---|---|---|
+| 1 | A payee learned of a suspension of debits, from a status read or by accepting a reservation | `leaked_data`, in the first 30 s | fixed in a41fd29c |
+| 2 | A waiting feed got one more answer after its key was retired | a script | fixed in 19e6d53f |
+| 3 | `resume-bank` published the end of such a suspension to every bank | reading a bank's cluster file | fixed in 1a009eb9 |
+| 4 | **Wiping f disks at a time, each group once all nodes voted, lost blocks 1 to 24,180 on all 13 nodes.** A node that joins by a snapshot votes long before it has the older blocks. Balances and ids stayed | the old step `wipe_in_turns`, on a log that was large enough for snapshots | since 8e5c5851 `status --wait` waits for copies. The final runs' logs were too small to take snapshots in that step |
+| 5 | **Hostile entry nodes hold a bank for over 1.5 s after one stall of 1.1 s.** In three runs each, on busy cores: 1.55 to 1.58 s on 2d7b256, 2.28 to 2.98 s on 7360c0b, and 2.57 to 2.97 s on 4a3cc3ab. The stall alone gives 1.34 to 1.42 s, and the censoring alone 1.11 to 1.25 s | `audit/stall-then-censor.toml` | open on 4a3cc3ab |
+| 6 | With `current-era` and its copy both damaged, a node refuses to start, and no message or page names a remedy | `kill_all_and_flip` | open on 4a3cc3ab |
+
+Tried without a finding: returns of returns and by third parties, sums beyond 64 bits in positions, a revoked auditor's open stream, and command files of an earlier era.
+
+### Scenarios, on 1263f418
+
+All 52 files of `audit/`, the top level and `faults/`, except its three of over 2 minutes, ran once on 5 cores. The load factor was 0.05 for those at 40,000/s, and 0.5 for the others.
+None violated a promise, and the independent checker passed all 28 histories of `audit/`. 38 passed. One failure is finding 5.
+
+The other 13 missed one limit on latency each, at a load average of 100 to 270, with generators that were 6 to 2,153 ms late. The control without a fault, `reference`, is one of them, with a p99 of 932 ms
+against 300 ms. So these runs neither confirm nor refute those limits: `censoring-master`, `slow-master`, `five-down`, and of `faults/` the five `hostile-*`, `degraded-nodes`, `faulty-banks`,
+`flooding-bank` and `partition-one-way`.
