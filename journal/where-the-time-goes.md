@@ -327,7 +327,7 @@ One quiet host of 32 processors without AVX-512, `scenarios/reference.toml` for 
 
 The bold row is 10 to 14 ms above 2d7b256, within the allowed 15, for about half a core. It was measured with fixed intervals. 348eb91 reaches them from blocks of 512 transfers and rounds of 16 signatures, so that 2,500/s keeps nearly the long ones.
 
-**That commit was reverted, so the rise is 19 to 20 ms, and misses its limit.** We had not tried it on a starved master. With 4 nodes at 4,000 requests/s of 20 transfers, and the master on one core beside five busy loops,
+**dafbcbd reverts that commit, so the rise is 19 to 20 ms, and misses its limit.** We had not tried it on a starved master. With 4 nodes at 4,000 requests/s of 20 transfers, and the master on one core beside five busy loops,
 it was replaced under `lag` in 8 of 8 alternating runs with the commit, and in none of 4 without, of which one had a handover. Another tester counted 3 of 3 against 1 of 3. The polls of 4 nodes are unchanged, so the signature rounds are the cause. How, we did not trace.
 The shorter polls alone gain 3 to 5 ms, and were not tried on a starved master of 13 nodes.
 
@@ -357,6 +357,7 @@ e0c5fa4 and 7628a2a include 348eb91. From about 200,000/s the intervals are shor
 | the same | 450,000 | 342 | 567 | 1,608 | 2–58 | 12.4 |
 | the same, with time-ordered ids | 450,000 | 330 | 506 | 1,462 | 2–83 | 12.7 |
 | the same, with random ids | 450,000 | 322 | 625 | 1,601 | 1–48 | 11.2 |
+| 7628a2a, 95 s, with two bursts of 555,000 for 2 s; all settle, with no replacement and at most 1,940 MiB | 405,000 | 371 | 1,441 | 5,283 | 1–60 | 13.6 |
 
 The 30 minutes settled all 450,365,528 transfers with no replacement or handover, and every closing balance was right. A node used at most 1,183 MiB, and 2.6 cores on average. **The p50 misses its 250 ms by 22**, on a floor of about 155.
 The mean of the seconds' medians was 252 to 298 ms by minute. It follows the stolen time, at 4.7 ms per core with a correlation of 0.76, and the least of both was in the last minute: 252 ms at 10.1 cores.
