@@ -58,6 +58,25 @@ The gain of the share across lanes is within the noise. `spike` went from 2.4 to
 **What remains** is the first 1.5 s. The `banks` threads then read and refuse twice the capacity, with the priority of the votes, and the verifiers get what is left of the same processor.
 Later a small bank's median is 370 ms. Ranks 201 to 400 send about as much as the fair share, so their longest wait stays near 1 s.
 
+## The scenarios
+
+14 otherwise idle cores with AVX-512 of a busy host, presigned and in memory. One run each, with the versions in turn. The load factor is 0.73, and 0.8 with 100 transfers per request.
+Both controls passed, and no primary was replaced. These cores settle over 80,000 single transfers/s, so the single rows offer only about 1, 2 and 1.3 times their real capacity.
+
+| scenario | figure | target | 7360c0b | now | settled per second | duplicates | normal after, s | lateness p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| `half-more-single` | p99 of all attempts | 1 s | | 0.69 | 81,800 | 0.00% | 0.25 | 13 |
+| `threefold-single` | small banks' wait | 1 s | 1.34 | 0.85 | 87,700 | 0.00% | 0.25 | 3 |
+| `half-more-batched` | p99 of all attempts | 1 s | | **1.07** | 430,000 | 0.03% | 0.25 | 1 |
+| `threefold-batched` | small banks' wait | 1 s | 1.73 | **1.37** | 374,000 (was 413,000) | 0.12% | 0.5 | 5 |
+| `spike` | small banks' wait | 1 s | 1.44 | **1.36** | 64,700 | 0.00% | 0.75 | 70 |
+| `flapping-partition` | any bank's wait | 6 s | 4.46 | 4.64 | all | 0.82% | 1.5 | 94 |
+| `banks-return` | any bank's wait | 3 s | 3.25 | **3.15** | all | 0.43% | 2.25 | 252 |
+
+In `spike` the longest wait of a large bank rose from 2.4 to 4.3 s, and in `threefold-batched` from 2.4 to 3.0 s. On a machine about 1.7 times slower, with only 4 processors for the generators and no control,
+`flapping-partition` waited 30 to 34 s in three runs, with 4 to 7% duplicates. A load of half the capacity leaves nothing for the backlog, and the simulator then shows 20 to 24 s with and without these changes.
+There `half-used-uplink` was normal after 0.25, 0.25 and 1.0 s, and `loss/catch-up` waited 0.8 s, or 1.1 s without BBR. The files of `loss/` with the reference load did not run.
+
 ## What failed
 
 | change | commits | why it was taken back |
