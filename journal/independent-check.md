@@ -457,3 +457,6 @@ None violated a promise, and the independent checker passed all 28 histories of 
 The other 13 missed one limit on latency each, at a load average of 100 to 270, with generators that were 6 to 2,153 ms late. The control without a fault, `reference`, is one of them, with a p99 of 932 ms
 against 300 ms. So these runs neither confirm nor refute those limits: `censoring-master`, `slow-master`, `five-down`, and of `faults/` the five `hostile-*`, `degraded-nodes`, `faulty-banks`,
 `flooding-bank` and `partition-one-way`.
+
+Two of them ran once more beside 2d7b256, at a load average of about 50. `slow-master` passed on both, with a longest wait of 1.2 s on 4a3cc3ab and 1.9 s on 2d7b256.
+`hostile-withhold` failed its 500 ms on both, with a p99 of 716 ms and 548 ms.
