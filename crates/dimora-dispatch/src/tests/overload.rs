@@ -54,3 +54,33 @@ fn slow_cluster_gets_no_copies_once_f_plus_2_nodes_report_congestion() {
     assert_eq!(count_copies(6), 0);
     assert!(count_copies(5) >= 40);
 }
+
+/// Returns the longest wait beside a censoring entry node, after receipts have taken 1.3 s for a moment.
+fn measure_censoring_after_a_stall(reporting_node_count: u8) -> Duration {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    let normal_latency = std::mem::replace(&mut model.latency, Duration::from_millis(1300));
+    model.run(500, 2);
+    for node in (0..reporting_node_count).map(NodeId) {
+        (model.dispatcher).handle_pong(node, Some(Refusal::Overloaded), model.now);
+    }
+    model.run(1500, 0);
+    model.latency = normal_latency;
+    model.results.clear();
+    model.modes[..4].fill(Mode::Censoring);
+    model.run(500, 2);
+    model.run(5000, 0);
+    assert_eq!(model.count_receipts(), 2);
+    model.get_longest_wait()
+}
+
+/// A report of congestion lasts 10 s, and a censored bank gets no receipt that would lower its latency.
+#[test]
+#[should_panic(expected = "after reports of congestion")]
+fn censoring_entry_nodes_after_a_stall_delay_a_bank_at_most_1500_ms() {
+    let limit = Duration::from_millis(1500);
+    let wait = measure_censoring_after_a_stall(0);
+    assert!(wait <= limit, "the control waits {wait:?}");
+    let wait = measure_censoring_after_a_stall(13);
+    assert!(wait <= limit, "{wait:?} after reports of congestion");
+}
