@@ -14,8 +14,12 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A last lost command; a false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `plan_warns_of_a_missing_command_after_the_supplied_ones`, `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
 | A disk turns slow before a late proposal (P4); a silent successor withholds its view change beside a round trip of 9 s (P3) | Holding the backups for unproposed batches too fixed the first, and broke P3 on slow disks (`watchdog-cooldown-gaps.md`) | `voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary`, `silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time` |
 | A trickling primary in an overload; one bank's large requests; colluding entry nodes beside a large burst | `attacks-on-pacing-and-cooldown.md` | `primary_that_orders_a_twentieth_of_an_overload_delays_no_small_bank_by_6500_ms`, `overload_by_large_requests_of_one_bank_delays_no_small_bank_by_5_s`, `colluding_entry_nodes_delay_a_large_burst_no_more_than_a_small_one` |
-| Small banks beside a stall, a hostile lane or large requests, where execution is the limit | **Worse than on 2eb2549**, untraced: 8.9 s against 6.0, 3.4 against 1.6, and 3.1 against 2.5 | `stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s`, `hostile_lane_beside_an_overload_delays_no_small_bank_beyond_the_bound`, `large_requests_of_one_bank_spare_small_banks_on_slow_executors` |
-| Overload and outages | `two-controllers.md`, `send-window.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks`, `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
+| Small banks beside a stall or large requests, where execution is the limit | Traced in `overload-onset.md`. A silent stall costs 5.4 s at 80% of the capacity and 6.2 s at 150%; large requests 0.8 to 1.3 s | `stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s`, `large_requests_of_one_bank_spare_small_banks_on_slow_executors` |
+| A censoring entry node just after a stall | **Worse than 2d7b256**: `audit/stall-then-censor` waits 2.6 to 3.0 s against 1.6, with a limit of 1.5. In the client's model, pongs from the stall count as congestion for 10 s, and a censored bank gets no receipt that lowers its latency. Not attempted: ask again while a request is overdue, and let a prompt pong end the report. That needs runs in an overload | `censoring_entry_nodes_after_a_stall_delay_a_bank_at_most_1500_ms` |
+| The largest bank after its site's power loss | 7.3 and 8.2 s, against 5.0 s on 7360c0b, in one run each. The simulator shows no difference between those commits (`where-the-time-goes.md`) | **none** |
+| `cooldown-pause-3s` on 8 cores (P4) | Three replacements on e0c5fa43, and one on 7628a2a4 with half the stolen time. That does not show a fix | the scenario |
+| Both copies of `current-era` are damaged | Not attempted. The node refuses to start | **none** |
+| Overload and outages | `two-controllers.md`, `send-window.md`, `overload-onset.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks`, `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bugs/fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
@@ -82,6 +86,8 @@ The work on speed, joining and resumption changed these. A model that wrote none
 | guarantees.md | withheld checks delay lanes by 1 s; coalitions reach 4.8 and 6.5 s; colluding entry nodes hold a burst for 1.9 s | 1.2 s; 5.0 and 6.6 s; 3.9 s for a burst of 5,000, which was so before and not stated |
 | guarantees.md | a node that votes has every block | it votes first, so an operator must wait for `status --wait` before emptying a further disk |
 | node.md | one bank holds at most half of the pending table | four fifths |
+| node.md | a replacement of a few seconds refuses nobody | unless a second of execution piles up during it |
+| watchdog.md | a silent successor is timed out within 20 s, while round trips stay under 3 s | 25 s |
 | storage.md | account history is derived from certified blocks (T1) | or f+1 peers send it identically, once all have pruned block 1. A review found and closed three ways to a wrong or short history (`history-from-peers.md`) |
 
 ## Seen once by a tester, and not traced
@@ -98,6 +104,8 @@ The work on speed, joining and resumption changed these. A model that wrote none
 - `join/away-one-minute` waited 6.0 s once, and 0.5 s in a later run without a fix.
 - Time-ordered ids had the higher p99 in both pairs of runs on separate machines. The profiles show no difference.
 - One nextest run with 12 threads ended with 7 tests not run, and no failure.
+- A script that wipes a node beside archived segments timed out waiting for it to vote, four times on starved cores, and passed once. Its log shows steady catch-up.
+- 3 of 12,296 fuzzed gateway requests had no answer within 3 s, on a saturated host.
 - Seed 231423 without real banks starved one request beside a hostile lane, under a discarded variant of the backups' suspension. It passes on the kept one, so that starvation may still be reachable (`repeat-checks.md`).
 
 ## Leads, by reading
@@ -142,6 +150,8 @@ Each was judged by a model that did not write the change. The other checks that 
 | the resend index's test allows a whole shard | a resend that indexes other banks' requests too |
 | the control of `hostile_lanes_that_fill_the_disks_delay_no_bank_beyond_the_bound` requires 16,384 transfers/s per hostile lane | an attack a fifth weaker than before |
 | the cold primary's wait is checked from 2 to 8 s only | a wait outside that period |
+| `large/capacity-*` pause for 45 s after their preload, and then drop the page cache | a disk that is slow after heavy writing |
+| `benchmarks/watch.sh` alternates within one load | a following reader, and one on the nodes' processors |
 
 ## Seeds, planted bugs and scenarios
 
