@@ -46,6 +46,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [A table of pure rules, and the worst latency of a wait](watchdog-rule-table.md)
 - [Every way in which a correct node stands aside](watchdog-vetoes.md)
 - [The watchdog's figures of earlier commits](watchdog-figures-of-earlier-commits.md)
+- [Gaps in the cooldown, and the starved primary](watchdog-cooldown-gaps.md)
 
 ## Signatures
 
@@ -73,6 +74,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [The simulator runs the real client and the real admission](real-clients-in-the-simulator.md)
 - [The cost of a request on one host](request-cost.md)
 - [The backlog of an overload stays in the client](send-window.md)
+- [The longest waits come from queues that are not fair](overload-onset.md)
 
 ## Links
 
@@ -188,3 +190,4 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Review of the ways into the core, and of recovery](review-trust.md)
 - [Second review of the ways into the core](review-trust-2.md)
 - [Third review of the ways into the core](review-trust-3.md)
+- [Attacks on the pacing and the cooldown](attacks-on-pacing-and-cooldown.md)
