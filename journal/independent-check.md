@@ -443,7 +443,7 @@ One of them lost 2 of 4 disks in a power loss 12 times in a row, each time while
 | 1 | A payee learned of a suspension of debits, from a status read or by accepting a reservation | `leaked_data`, in the first 30 s | fixed in a41fd29c |
 | 2 | A waiting feed got one more answer after its key was retired | a script | fixed in 19e6d53f |
 | 3 | `resume-bank` published the end of such a suspension to every bank | reading a bank's cluster file | fixed in 1a009eb9 |
-| 4 | **Wiping f disks at a time, each group once all nodes voted, lost blocks 1 to 24,180 on all 13 nodes.** A node that joins by a snapshot votes long before it has the older blocks. Balances and ids stayed | the old step `wipe_in_turns`, on a log that was large enough for snapshots | since 8e5c5851 `status --wait` waits for copies. The final runs' logs were too small to take snapshots in that step |
+| 4 | **Wiping f disks at a time, each group once all nodes voted, lost blocks 1 to 24,180 on all 13 nodes.** A node that joins by a snapshot votes long before it has the older blocks. Balances and ids stayed | the old step `wipe_in_turns`, on a log that was large enough for snapshots | since 8e5c5851 `status --wait` waits for copies. A scaled-down script at 4 nodes lost all 500,000 entries on 37ff2b32, and none on 4a3cc3ab. The final runs' logs were too small to take snapshots in that step |
 | 5 | **Hostile entry nodes hold a bank for over 1.5 s after one stall of 1.1 s.** In three runs each, on busy cores: 1.55 to 1.58 s on 2d7b256, 2.28 to 2.98 s on 7360c0b, and 2.57 to 2.97 s on 4a3cc3ab. The stall alone gives 1.34 to 1.42 s, and the censoring alone 1.11 to 1.25 s | `audit/stall-then-censor.toml` | open on 4a3cc3ab |
 | 6 | With `current-era` and its copy both damaged, a node refuses to start, and no message or page names a remedy | `kill_all_and_flip` | open on 4a3cc3ab |
 
@@ -458,5 +458,5 @@ The other 13 missed one limit on latency each, at a load average of 100 to 270, 
 against 300 ms. So these runs neither confirm nor refute those limits: `censoring-master`, `slow-master`, `five-down`, and of `faults/` the five `hostile-*`, `degraded-nodes`, `faulty-banks`,
 `flooding-bank` and `partition-one-way`.
 
-Two of them ran once more beside 2d7b256, at a load average of about 50. `slow-master` passed on both, with a longest wait of 1.2 s on 4a3cc3ab and 1.9 s on 2d7b256.
-`hostile-withhold` failed its 500 ms on both, with a p99 of 716 ms and 548 ms.
+Three of them ran once more beside 2d7b256, at a load average of about 50. `slow-master` passed on both, with a longest wait of 1.2 s on 4a3cc3ab and 1.9 s on 2d7b256.
+So did `partition-one-way`, with 2.5 and 2.4 s. `hostile-withhold` failed its 500 ms on both, with a p99 of 716 ms and 548 ms.
