@@ -17,7 +17,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | Small banks beside a stall or large requests, where execution is the limit | Traced in `overload-onset.md`. A silent stall costs 5.4 s at 80% of the capacity and 6.2 s at 150%; large requests 0.8 to 1.3 s | `stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s`, `large_requests_of_one_bank_spare_small_banks_on_slow_executors` |
 | A censoring entry node just after a stall | **Worse than 2d7b256**: `audit/stall-then-censor` waits 2.6 to 3.0 s against 1.6, with a limit of 1.5. In the client's model, pongs from the stall count as congestion for 10 s, and a censored bank gets no receipt that lowers its latency. Not attempted: ask again while a request is overdue, and let a prompt pong end the report. That needs runs in an overload | `censoring_entry_nodes_after_a_stall_delay_a_bank_at_most_1500_ms` |
 | The largest bank after its site's power loss | 7.3 and 8.2 s, against 5.0 s on 7360c0b, in one run each. The simulator shows no difference between those commits (`where-the-time-goes.md`) | **none** |
-| `cooldown-pause-3s` on 8 cores (P4) | Three replacements on e0c5fa43, and one on 7628a2a4 with half the stolen time. That does not show a fix | the scenario |
+| `cooldown-pause-3s` on 8 cores (P4) | Three replacements on e0c5fa43, and one on 7628a2a4 with half the stolen time. That does not show a fix. 2d7b256 had two | the scenario |
 | Both copies of `current-era` are damaged | Not attempted. The node refuses to start | **none** |
 | Overload and outages | `two-controllers.md`, `send-window.md`, `overload-onset.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks`, `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
@@ -152,13 +152,25 @@ Each was judged by a model that did not write the change. The other checks that 
 | the cold primary's wait is checked from 2 to 8 s only | a wait outside that period |
 | `large/capacity-*` pause for 45 s after their preload, and then drop the page cache | a disk that is slow after heavy writing |
 | `benchmarks/watch.sh` alternates within one load | a following reader, and one on the nodes' processors |
+| the audit's `late_refusal` counts from 1 s before a bank's first submission, if it sent nothing in an outage's first second | a late refusal of such a bank. No other model has checked this change |
 
 ## Seeds, planted bugs and scenarios
 
-8,200 seeds from 600000 on ran on three builds up to 4a4a980. One failed, and 630c92f fixed it. `watchdog-rule-table.md` has the coalition search and the watchdog's scenarios under the present rules.
-**The fuzzers, the scenarios of `faults/` and `audit/`, and the planted bugs as a set have not run on the present code.** The exemption of look-ups, the choice of verifiers, `Prefetch`, the steady rate and the handover for slow execution were only read by a tester.
+| check | commit | result |
+|---|---|---|
+| seeds from 812000 on | 7628a2a4, whose simulated code is final | the first 60,000 pass. Five earlier failures are regression seeds: two flaws of the harness, and three of `bugs/origin-ack-before-its-sync.md` |
+| 48 planted bugs | 35770450, before the last changes of the pacing | all are caught |
+| the coalition search with 4, 7 and 13 nodes | e7ebcb56 | no violation; waits of 4.6, 4.7 and 6.3 s |
+| 22 fuzz targets, 60 s each | e0c5fa43 | no crash. None covers TLS, a connection's first frame or the import of history |
+| upgrades under load from each release, after SIGKILL; from 2d7b256 also one node at a time | e0c5fa43 | all data opens whole |
+| the independent check, and the short files of `audit/`, `faults/` and the top level | 4a3cc3ab; 1263f418 | `independent-check.md` |
+| 7 long files, each on a machine of 8 cores | e0c5fa43 | all pass but `cooldown-pause-3s`, `keep-one-hour` among them |
 
-The table is from release 0.2.0. Except for the coalition search, these commits have the final consensus, watchdog and ledger. Storage and the client changed between them. Each scenario ran once.
+The exemption of look-ups was only read by a tester, and `Prefetch` was not attacked through a node's sockets.
+
+### Release 0.2.0
+
+Except for the coalition search, these commits have the final consensus, watchdog and ledger. Storage and the client changed between them. Each scenario ran once.
 
 | check | commit | result |
 |---|---|---|
