@@ -112,27 +112,34 @@ impl ClusterContext {
 
     /// Verifies and adopts those of `updates` that the file lacks.
     pub(crate) fn adopt_updates(&self, updates: &[ClusterUpdate]) -> Result<(), ClusterFileError> {
-        let mut result = Ok(());
-        // The lock is held during the check, so clients that get an update together check it once.
-        let is_extended = self.cluster.send_if_modified(|cluster| {
-            if self.fork_source.get().is_some() {
+        loop {
+            // Every call reads the file, so its lock is not held while a node's input is verified (T4).
+            let current = self.cluster();
+            let new_updates = current.skip_known_updates(updates);
+            if new_updates.is_empty() || self.fork_source.get().is_some() {
+                return Ok(());
+            }
+            if self.replace_cluster(&current, current.extend(new_updates)?) {
+                if self.is_compared() {
+                    (self.on_update)(&self.cluster());
+                }
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns false, and changes nothing, if the file is no longer `current` or has a fork.
+    fn replace_cluster(&self, current: &Arc<ClusterFile>, extended: ClusterFile) -> bool {
+        self.cluster.send_if_modified(|cluster| {
+            if !Arc::ptr_eq(cluster, current) || self.fork_source.get().is_some() {
                 return false;
             }
-            let new_updates = cluster.skip_known_updates(updates);
-            if !new_updates.is_empty() {
-                result = cluster
-                    .extend(new_updates)
-                    .map(|it| *cluster = Arc::new(it));
-            }
-            if cluster.era_id() != self.initial_cluster.era_id() {
+            if extended.era_id() != self.initial_cluster.era_id() {
                 self.has_changed_era.store(true, Ordering::SeqCst);
             }
-            !new_updates.is_empty() && result.is_ok()
-        });
-        if is_extended && self.is_compared() {
-            (self.on_update)(&self.cluster());
-        }
-        result
+            *cluster = Arc::new(extended);
+            true
+        })
     }
 
     fn has_updates(&self) -> bool {

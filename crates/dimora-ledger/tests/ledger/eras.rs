@@ -285,3 +285,21 @@ fn node_that_relays_a_record_cannot_skip_an_update() {
     let operator_count = result.map(|file| file.directory().operators().keys.len());
     assert!(operator_count.is_err(), "{operator_count:?}");
 }
+
+/// The record's command cannot be applied, so any error about it shows that work preceded a signature check.
+#[test]
+fn no_command_of_a_record_is_applied_before_all_signatures_are_checked() {
+    let cluster = create_cluster();
+    let bank = BankId(99);
+    let command = SignedCommand::new(1, AdminAction::SuspendBank { bank });
+    for (operator_count, node_count, expected) in [
+        (0, 3, "0 valid operator signatures"),
+        (2, 2, "signatures of 3 different nodes"),
+        (2, 3, &AdminError::UnknownBank(bank).to_string()),
+    ] {
+        let commands = vec![EncodedCommand::from(&command)];
+        let update = build_update_with_commands(&cluster, 2, operator_count, node_count, commands);
+        let error = cluster.extend(&[update]).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

@@ -19,29 +19,27 @@ impl UpdateChain {
                 "its receipt names another update or block",
             ));
         }
-        let chain = self.enter_era(&update.command)?;
         era.verify_start(&receipt.replies)?;
-        Ok(chain)
+        self.enter_era(&update.command)
     }
 
     /// Returns the state at the start of the era of `command`.
     /// It checks the operators' signatures, but not those of the nodes.
     pub fn enter_era(&self, command: &SignedCommand) -> Result<Self, UpdateError> {
-        // Hostile nodes can complete the start of a record that the operators have replaced.
         let record =
             (command.action.as_era_record()).ok_or(UpdateError::InvalidEra("it is missing"))?;
+        // Any server can send a record, so no command is decoded or applied before this check (T4).
+        command.verify(&record.previous, self.directory.operators())?;
+        // Hostile nodes can complete the start of a record that the operators have replaced.
         let is_replacement = record.replaces(&self.era().record);
         let before = (self.before_era.as_deref().filter(|_| is_replacement)).unwrap_or(self);
         let mut before = before
             .rewind_to(&record.previous_update)
             .unwrap_or_else(|| before.clone());
         before.eras.clone_from(&self.eras);
-        let chain = before.preview_era(command)?;
-        // The two differ if a replaced record has changed the operators (T2).
-        for directory in [&before.directory, &self.directory] {
-            command.verify(&record.previous, directory.operators())?;
-        }
-        Ok(chain)
+        // The operators differ if a replaced record has changed them (T2).
+        command.verify(&record.previous, before.directory.operators())?;
+        before.preview_era(command)
     }
 
     /// Like [`Self::enter_era`], without any signature.
@@ -61,7 +59,9 @@ impl UpdateChain {
         ))?;
         let mut directory = Directory::clone(&self.directory);
         for command in commands[known_count..].iter().chain([command]) {
-            directory.apply_action(&command.action.renumber_new_banks(directory.next_bank_id()))?;
+            // Applying a whole batch would copy `directory`, which an error discards anyway.
+            let action = command.action.renumber_new_banks(directory.next_bank_id());
+            action.try_for_each_action(|action| directory.apply_action(action))?;
         }
         Ok(Self {
             directory: directory.into(),

@@ -109,33 +109,40 @@ impl UpdateChain {
             *self = started.map_err(|cause| build_update_error(update, cause))?;
             return Ok(());
         }
-        let receipt = update.receipt.as_ref();
-        if let Some(mut branch) = receipt.and_then(|it| self.rewind_to(&it.previous)) {
-            branch.apply_update(update, ignored_keys)?;
-            *self = branch;
-            return Ok(());
-        }
-        let (era_id, previous) = (&self.era().id, &self.last_digest);
+        let previous = (update.receipt.as_ref().map(|receipt| receipt.previous))
+            .filter(|digest| self.count_actions_until(digest).is_some())
+            .unwrap_or(self.last_digest);
+        // A rewind changes no node key, so the receipt is checked before that work (T4).
         update
-            .verify_receipt(era_id, previous, &self.directory, ignored_keys)
-            .and_then(|()| Ok(self.apply_command(&update.command)?))
-            .map_err(|cause| build_update_error(update, cause))
+            .verify_receipt(&self.era().id, &previous, &self.directory, ignored_keys)
+            .map_err(|cause| build_update_error(update, cause))?;
+        let result = match self.rewind_to(&previous) {
+            Some(mut branch) => (branch.apply_command(&update.command)).map(|()| *self = branch),
+            None => self.apply_command(&update.command),
+        };
+        result.map_err(|cause| build_update_error(update, cause.into()))
+    }
+
+    /// Returns how many actions of the reversible suffix lead to the update with `digest`.
+    fn count_actions_until(&self, digest: &Digest) -> Option<usize> {
+        let actions = &self.reversible_suffix.as_ref()?.actions;
+        actions.iter().position(|(previous, _)| previous == digest)
     }
 
     /// Returns the state after the earlier update with `digest`, if all later ones are reversible.
     /// `last_sequence` stays, so the chain still only advances.
     fn rewind_to(&self, digest: &Digest) -> Option<Self> {
         let ReversibleSuffix { directory, actions } = self.reversible_suffix.as_ref()?;
-        let count = actions
-            .iter()
-            .position(|(previous, _)| previous == digest)?;
+        let count = self.count_actions_until(digest)?;
         let suffix = ReversibleSuffix {
             directory: directory.clone(),
             actions: actions[..count].to_vec(),
         };
         let mut directory = directory.clone();
         for (_, action) in &suffix.actions {
-            Arc::make_mut(&mut directory).apply_action(action).ok()?;
+            let directory = Arc::make_mut(&mut directory);
+            (action.try_for_each_action(|action| directory.apply_action(action)))
+                .expect("`apply_command` has applied the same actions to the same members");
         }
         Some(Self {
             directory,
