@@ -87,7 +87,7 @@ struct SerialStage {
 
 impl SerialStage {
     fn run_jobs(&mut self, jobs: mpsc::Receiver<Job<Box<Preparation>>>) -> Result<(), NodeError> {
-        (self.context.command_inbox).record_ledger(&self.executor, Vec::new());
+        (self.context.command_inbox).record_ledger(self.executor.ledger(), Vec::new());
         report_markers(&self.context.metrics, &self.executor);
         loop {
             match jobs.recv_timeout(IDLE_INTERVAL) {
@@ -139,7 +139,7 @@ impl SerialStage {
         context.update_barred_nodes(executor.ledger().barred_nodes());
         let rule = executor.ledger().get_retention_rule();
         *context.pruning_permission.write() = rule.get_permission(context.node);
-        (context.command_inbox).record_block(executor, preparation.block());
+        (context.command_inbox).record_block(executor.ledger(), preparation.block());
         let ledger = executor.ledger();
         let entry_counts =
             (context.entry_watch).record_block(ledger.height(), |bank| ledger.get_accounts(bank));

@@ -1,6 +1,6 @@
 //! Passes executed commands from the executor's thread to the update service.
 
-use dimora_storage::Executor;
+use dimora_ledger::Ledger;
 use dimora_types::{Block, Height, SignedCommand};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -33,8 +33,7 @@ impl CommandInbox {
         *self.next_command.lock()
     }
 
-    fn record_next_command(&self, executor: &Executor) {
-        let ledger = executor.ledger();
+    fn record_next_command(&self, ledger: &Ledger) {
         let (sequence, height) = (ledger.get_next_sequence(), ledger.height());
         let mut next_command = self.next_command.lock();
         if next_command.sequence != sequence {
@@ -42,21 +41,19 @@ impl CommandInbox {
         }
     }
 
-    /// `executor` has just executed `block`, and after a repair perhaps earlier ones too.
-    pub fn record_block(&self, executor: &Executor, block: &Block) {
-        self.record_next_command(executor);
+    /// `ledger` has just executed `block`, and after a repair perhaps earlier ones too.
+    pub fn record_block(&self, ledger: &Ledger, block: &Block) {
+        self.record_next_command(ledger);
         let commands = list_commands(block);
-        let mut executed = executor
-            .ledger()
-            .list_executed_commands(self.get_last_sequence());
+        let mut executed = ledger.list_executed_commands(self.get_last_sequence());
         if !commands.is_empty() || executed.next().is_some() {
-            self.record_ledger(executor, commands);
+            self.record_ledger(ledger, commands);
         }
     }
 
-    pub fn record_ledger(&self, executor: &Executor, commands: Vec<SignedCommand>) {
-        self.record_next_command(executor);
-        let (ledger, (last_sequence, report)) = (executor.ledger(), &mut *self.state.lock());
+    pub fn record_ledger(&self, ledger: &Ledger, commands: Vec<SignedCommand>) {
+        self.record_next_command(ledger);
+        let (last_sequence, report) = &mut *self.state.lock();
         let report = report.get_or_insert_with(|| LedgerReport {
             directory: ledger.directory().clone(),
             executed: Vec::new(),
@@ -68,9 +65,7 @@ impl CommandInbox {
             .executed
             .last()
             .map_or(*last_sequence, |it| it.sequence);
-        let submitted = commands
-            .into_iter()
-            .filter(|it| it.sequence <= *last_sequence);
+        let submitted = commands.into_iter().filter(|it| has_executed(ledger, it));
         report
             .submitted
             .extend(submitted.map(|it| (it.sequence, it)));
@@ -87,6 +82,12 @@ impl CommandInbox {
     }
 }
 
+/// Any lane can order any command, so only those that the operators have signed are kept (T4).
+fn has_executed(ledger: &Ledger, command: &SignedCommand) -> bool {
+    let mut executed = ledger.list_executed_commands(command.sequence.saturating_sub(1));
+    (executed.next()).is_some_and(|executed| executed.digest == command.compute_digest())
+}
+
 /// Returns the block's commands that change the members, executed or not. They become public, so
 /// they are redacted.
 pub(super) fn list_commands(block: &Block) -> Vec<SignedCommand> {
@@ -97,4 +98,33 @@ pub(super) fn list_commands(block: &Block) -> Vec<SignedCommand> {
             ..command
         })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_ledger::MemoryStore;
+    use dimora_ledger::testing::TestCluster;
+    use dimora_types::{AdminAction, BankId, Operation, Submitter, Timestamp};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_rejected_command_under_a_used_number_is_not_kept() {
+        let cluster = TestCluster::new(4, 3);
+        let suspend_bank = |bank| AdminAction::SuspendBank { bank: BankId(bank) };
+        let unsigned = Operation::Admin(SignedCommand::new(1, suspend_bank(2)));
+        let requests = vec![
+            cluster.sign_command(1, suspend_bank(1)),
+            cluster.sign_request(Submitter::Operator(2), &unsigned),
+        ];
+        let block = cluster.build_block(None, Timestamp(1_800_000_000_000), requests);
+        let mut ledger = Ledger::new(&cluster.file);
+        (ledger.execute_block(&mut MemoryStore::default(), &block)).unwrap();
+
+        let inbox = CommandInbox::default();
+        inbox.record_block(&ledger, &block);
+        let submitted = inbox.take_report().await.submitted;
+        let actions: Vec<_> = submitted.into_values().map(|it| it.action).collect();
+        assert_eq!(actions, [suspend_bank(1)]);
+    }
 }

@@ -81,10 +81,10 @@ impl UpdateLog {
         (self.executed).extend(report.executed.into_iter().map(|it| (it.sequence, it)));
         self.submitted.extend(report.submitted);
         for command in logged {
-            self.logged
-                .entry(command.sequence)
-                .or_default()
-                .push(command);
+            // A block also holds whatever else a lane has ordered, under any sequence number.
+            if self.is_awaited(&command) {
+                (self.logged.entry(command.sequence).or_default()).push(command);
+            }
         }
         self.rebuild_pending(&[]);
     }
@@ -243,4 +243,11 @@ fn count_replies(update: &ClusterUpdate) -> usize {
 fn has_same_members(left: &Directory, right: &Directory) -> bool {
     (left.nodes(), left.operators(), left.banks())
         == (right.nodes(), right.operators(), right.banks())
+}
+
+#[cfg(test)]
+impl UpdateLog {
+    pub fn count_logged_commands(&self) -> usize {
+        self.logged.values().map(Vec::len).sum()
+    }
 }

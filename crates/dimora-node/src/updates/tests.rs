@@ -109,6 +109,13 @@ fn a_cancelled_command_is_not_signed() {
 }
 
 #[test]
+fn other_commands_in_the_block_of_an_executed_one_are_not_kept() {
+    let logged = [suspend_bank(1, 1), suspend_bank(1, 2), suspend_bank(99, 2)];
+    let node = start_node(0, &logged[..1], &logged, &[]);
+    assert_eq!(node.count_logged_commands(), 1);
+}
+
+#[test]
 fn a_hostile_peer_neither_adds_signatures_nor_removes_the_operators() {
     let commands = [suspend_bank(1, 1)];
     let correct = start_node(0, &commands, &commands, &[]);
