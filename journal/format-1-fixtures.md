@@ -28,3 +28,11 @@ ledger with a threshold of 600 ms would replay differently.
   `strace` delays its syncs by 2 s.
 - **Id runs** start at 1.1 million ids, which no committed directory can hold. `crates/dimora-storage/tests/fixtures/format-3` has three, written by that
   release's `write_fixture` with a memtable of 12 records.
+
+## The fourth release
+
+The script wrote `format-4` with commit 486e590, and then continued a copy of that cluster as `format-4-resumed`. The copy has what only that release
+stores: a cut-off, an auditor, a batch, a second bank key, details keys, a return, guards, a pin, and an era whose record rolls a payment back and repeats a
+sealed funding and a suspension. It is a fixture of its own, because a resumption changes the receipts and balances that the shared tests expect.
+
+- **The first attempt resumed the wrong cluster file.** `node init` writes absolute paths, so the copy's nodes read the original's.

@@ -2,6 +2,7 @@
 
 mod backups;
 pub mod lost_directories;
+mod released_era;
 pub mod released_formats;
 pub mod retention;
 mod snapshot_join;

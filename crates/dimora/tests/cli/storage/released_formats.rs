@@ -2,6 +2,7 @@
 //! each format: four nodes that were killed under load, after administration, a node's key change,
 //! two replacements and a reservation. From format 2 on, node 1 prunes and node 2 archives.
 
+use std::fmt::Display;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt as _;
 use std::process::Command;
@@ -34,6 +35,11 @@ macro_rules! test_each_format {
             fn format_3() {
                 super::$name(3);
             }
+
+            #[test]
+            fn format_4() {
+                super::$name(4);
+            }
         }
     )*};
 }
@@ -57,7 +63,7 @@ pub fn start_fixture() -> Fixture {
 }
 
 /// Copies the fixture in the layout of a local cluster, and moves its nodes to free ports.
-pub fn copy_format(format: u32) -> Fixture {
+pub fn copy_format(format: impl Display) -> Fixture {
     let fixture = Fixture::new();
     let source = format!(
         "{}/tests/fixtures/format-{format}/.",
@@ -69,7 +75,12 @@ pub fn copy_format(format: u32) -> Fixture {
     let base_port = allocate_ports(8);
     for node in 0..4 {
         let [old, new] = [FIXTURE_BASE_PORT, base_port].map(|base| format!(":{}\"", base + node));
-        for name in ["cluster.toml", "cluster-genesis.toml"] {
+        let names = [
+            "cluster.toml",
+            "cluster-genesis.toml",
+            "cluster-before-era.toml",
+        ];
+        for name in names.iter().filter(|name| fixture.get_path(name).exists()) {
             fixture.write_file(name, &fixture.read_file(name).replace(&old, &new));
         }
         let key = format!("node-{node}/node.key");
@@ -87,14 +98,14 @@ pub fn copy_format(format: u32) -> Fixture {
     fixture
 }
 
-pub fn start_format(format: u32) -> Fixture {
+pub fn start_format(format: impl Display) -> Fixture {
     let fixture = copy_format(format);
     fixture.run("local start --dir .").expect_code(0);
     run_with_cluster(&fixture, "cluster update --timeout 60s").expect_code(0);
     fixture
 }
 
-fn run_with_cluster(fixture: &Fixture, arguments: &str) -> crate::fixture::Run {
+pub fn run_with_cluster(fixture: &Fixture, arguments: &str) -> crate::fixture::Run {
     fixture.run(&format!("{arguments} --json --cluster cluster.toml"))
 }
 
@@ -106,11 +117,20 @@ fn read_statement(fixture: &Fixture, bank_number: u32) -> String {
 
 pub fn assert_statements_unchanged(fixture: &Fixture) {
     for number in 1..=4 {
-        // The released programs wrote no `text_id` column, and no transfer of theirs has a note.
-        let released = fixture.read_file(&format!("statements/bank-{number}.csv"));
-        let expected = (released.replace('\n', ",\n")).replacen('\n', "text_id\n", 1);
+        let mut expected = fixture.read_file(&format!("statements/bank-{number}.csv"));
+        // Before format 4 there was no `text_id` column, and no transfer had a note.
+        if !expected.contains(",text_id\n") {
+            expected = (expected.replace('\n', ",\n")).replacen('\n', "text_id\n", 1);
+        }
         let statement = read_statement(fixture, number);
         assert!(statement.starts_with(&expected), "bank {number}");
+    }
+}
+
+pub fn assert_load_settled_once(fixture: &Fixture) {
+    let statement = read_statement(fixture, 3);
+    for id in fixture.read_file("settled.txt").lines() {
+        assert_eq!(statement.matches(id).count(), 1, "{id}");
     }
 }
 
@@ -231,11 +251,8 @@ fn a_killed_cluster_resumes_and_pays_nothing_twice(format: u32) {
         let run = fixture.run_as_bank(1, &format!("transfer import {file} --allow-old-file"));
         assert_eq!(run.expect_json(0)["counts"]["duplicate"], row_count);
     }
-    let statement = read_statement(&fixture, 3);
+    assert_load_settled_once(&fixture);
     let settled_ids = fixture.read_file("settled.txt");
-    for id in settled_ids.lines() {
-        assert_eq!(statement.matches(id).count(), 1, "{id}");
-    }
     let send = |bank_number, id: &str, options: &str| {
         fixture.run_as_bank(bank_number, &format!("transfer send --id {id} {options}"))
     };
