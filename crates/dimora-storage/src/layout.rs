@@ -1,12 +1,12 @@
 //! The names and the kinds of the files in a data directory, and the format version of each kind.
 //!
-//! | kind | version 1 | version 2 | version 3 | version 4 |
-//! |---|---|---|---|---|
-//! | segment, journal | rule version 1 only | up to rule version 2 | up to rule version 3 | up to rule version 4 |
-//! | checkpoint | with the account history | without it | up to rule version 3 | with the permanent log |
+//! | kind | version 1 | version 2 | version 3 | version 4 | version 5 |
+//! |---|---|---|---|---|---|
+//! | segment, journal | rule version 1 only | up to rule version 2 | up to rule version 3 | up to rule version 4 | up to rule version 5 |
+//! | checkpoint | with the account history | without it | up to rule version 3 | with the permanent log | up to rule version 5 |
 //!
 //! An older program would take a later rule version for damage, so the first start begins a segment of the
-//! new version, which that program refuses. The manifest is at version 4, and has its creation id from
+//! new version, which that program refuses. The manifest is at version 5, and has its creation id from
 //! version 3. The other kinds are at version 1. Every older version stays readable.
 //!
 //! This module imports no other of this crate, so every layer can use it.
@@ -70,7 +70,7 @@ pub(crate) const DOWNLOAD_NAMES: NamePattern = NamePattern::new("download", "pag
 pub(crate) const BACKUP_TIME_NAMES: NamePattern = NamePattern::new("backup", "time");
 
 /// The version of the kinds whose content depends on the rule version.
-const CURRENT_VERSION: u32 = 4;
+const CURRENT_VERSION: u32 = 5;
 
 /// The names `<prefix>-<number>.<extension>`, with the number padded so that they sort.
 #[derive(Clone, Copy)]

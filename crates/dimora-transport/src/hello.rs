@@ -58,8 +58,8 @@ pub struct VersionRange {
 impl VersionRange {
     /// The versions of the protocol between nodes that this build implements.
     pub const PEER: Self = Self {
-        oldest: 4,
-        newest: 4,
+        oldest: 5,
+        newest: 5,
     };
 
     /// The versions of the protocol between a client and a node that this build implements.

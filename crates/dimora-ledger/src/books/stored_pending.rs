@@ -109,7 +109,7 @@ impl StoredPending {
             RuleVersion::V1 => &self.0[size_of::<BankId>()..segment_offset],
             RuleVersion::V2 => &self.0[..segment_offset],
             RuleVersion::V3 => &self.0[..summary_offset],
-            RuleVersion::V4 => &self.0,
+            RuleVersion::V4 | RuleVersion::V5 => &self.0,
         }
     }
 

@@ -6,6 +6,7 @@
 mod version_1;
 mod version_2;
 mod version_3;
+mod version_4;
 
 use dimora_types::{RuleVersion, View};
 pub(crate) use version_1::PartitionDigests;
@@ -83,7 +84,8 @@ impl Rules {
             RuleVersion::V1 => &version_1::RULES,
             RuleVersion::V2 => &version_2::RULES,
             RuleVersion::V3 => &version_3::RULES,
-            RuleVersion::V4 => &CURRENT,
+            RuleVersion::V4 => &version_4::RULES,
+            RuleVersion::V5 => &CURRENT,
         }
     }
 }

@@ -63,8 +63,8 @@ fn execute_steps(versions: &[RuleVersion]) -> (ClusterFile, Vec<Step>) {
 
 #[test]
 fn a_result_and_a_snapshot_keep_their_height_while_later_blocks_are_applied() {
-    use RuleVersion::{V1, V2, V3, V4};
-    let (cluster, steps) = execute_steps(&[V1, V2, V3, V4]);
+    use RuleVersion::{V1, V2, V3, V4, V5};
+    let (cluster, steps) = execute_steps(&[V1, V2, V3, V4, V5]);
     let (mut ledger, mut store) = (Ledger::new(&cluster), MemoryStore::default());
     let mut results = Vec::new();
     for Step { block, .. } in &steps {

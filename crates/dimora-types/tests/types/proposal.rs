@@ -45,10 +45,10 @@ fn the_digest_of_a_version_2_proposal_covers_its_time() {
 #[test]
 fn a_later_rule_version_is_refused_by_name() {
     let mut bytes = encode(&build_proposal(Some(Timestamp(5))));
-    bytes[0] += 3;
+    bytes[0] += 4;
     let message = decode::<Proposal>(&bytes).unwrap_err().to_string();
     assert!(
-        message.contains("rule version 5 is not supported"),
+        message.contains("rule version 6 is not supported"),
         "{message}"
     );
 }
@@ -65,7 +65,7 @@ fn each_version_has_its_own_digest_and_one_text_form() {
         assert_eq!(decode::<Proposal>(&encode(&proposal)).unwrap(), proposal);
         let mut table = toml::Table::try_from(&proposal).unwrap();
         assert_eq!(table.clone().try_into::<Proposal>().unwrap(), proposal);
-        for number in [0, 1, 2, 5] {
+        for number in [0, 1, 2, 6] {
             table.insert("rule_version".to_owned(), number.into());
             assert!(table.clone().try_into::<Proposal>().is_err(), "{table}");
         }

@@ -2,13 +2,13 @@
 
 mod state_hash;
 
-use super::{CURRENT, Rules};
+use super::{Rules, version_4};
 use crate::ledger::Ledger;
 use crate::limits::MAX_PENDING_TIMEOUT;
 
 pub(super) const RULES: Rules = Rules {
     allows_excess_pending: false,
-    ..CURRENT
+    ..version_4::RULES
 };
 
 impl Ledger {

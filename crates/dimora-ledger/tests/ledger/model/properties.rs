@@ -118,7 +118,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         3 => select(&[1, 5, 30, 60, 61]).prop_map(|minutes| Step::AdvanceTime(Duration::from_secs(minutes * 60))),
         1 => select(&[1, 30, 61]).prop_map(|minutes| Step::Run(Duration::from_secs(minutes * 60))),
         1 => select(&[10, 11, 1800, 3660]).prop_map(|seconds| Step::SetClocksBack(Duration::from_secs(seconds))),
-        1 => select(&[RuleVersion::V2, RuleVersion::V3, RuleVersion::V4]).prop_map(Step::Upgrade),
+        1 => select(&[RuleVersion::V2, RuleVersion::V3, RuleVersion::V4, RuleVersion::V5]).prop_map(Step::Upgrade),
         1 => Just(Step::Restart),
     ]
 }

@@ -86,14 +86,14 @@ fn node_names_the_block_that_all_peers_have_pruned_and_uses_the_one_peer_that_ha
 #[test]
 fn node_halts_by_name_once_f_plus_1_peers_have_committed_a_later_rule_version() -> TestResult {
     let (mut simulation, _) = start_cluster(build_small_config(3, 4))?;
-    let announce_version_5 = || AlterProgress(|progress| progress.rule_version = 5);
-    add_behavior(&simulation, NodeId(1), announce_version_5());
+    let announce_version_6 = || AlterProgress(|progress| progress.rule_version = 6);
+    add_behavior(&simulation, NodeId(1), announce_version_6());
     simulation.check_progress(from_s(3))?;
-    add_behavior(&simulation, NodeId(2), announce_version_5());
+    add_behavior(&simulation, NodeId(2), announce_version_6());
     let violation = simulation.run_for(from_s(1)).unwrap_err();
     assert!(matches!(violation.property, Property::NoHalt));
     assert!(
-        violation.detail.contains("rule version 5 is not supported"),
+        violation.detail.contains("rule version 6 is not supported"),
         "{violation}"
     );
     Ok(())

@@ -9,7 +9,12 @@ use dimora_types::*;
 
 use crate::support::*;
 
-const EARLIER_VERSIONS: [RuleVersion; 3] = [RuleVersion::V1, RuleVersion::V2, RuleVersion::V3];
+const EARLIER_VERSIONS: [RuleVersion; 4] = [
+    RuleVersion::V1,
+    RuleVersion::V2,
+    RuleVersion::V3,
+    RuleVersion::V4,
+];
 
 /// Returns a cluster whose first `voter_count` nodes were killed after preparing the first proposal.
 /// The primary is the first of them.

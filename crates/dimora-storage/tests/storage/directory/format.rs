@@ -55,7 +55,7 @@ fn the_fixture_of_format_3_keeps_its_ids_through_an_interrupted_migration() {
         assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
         assert_eq!(store.executor.ledger().height(), FIXTURE_HEIGHT);
         for name in ["checkpoint", "checkpoint.copy"] {
-            assert_eq!(read_file(&disk, name)[VERSION_OFFSET], 4);
+            assert_eq!(read_file(&disk, name)[VERSION_OFFSET], 5);
         }
         script.advance_store(&mut store, script.last_height());
         script.check_reads(&store.reader);
@@ -179,7 +179,7 @@ fn a_start_on_format_2_loses_nothing_and_leaves_a_segment_that_format_2_refuses(
             disk.lose_power(&mut Random::new(operation_count));
             let mut store = script.open_store(&disk).unwrap();
             let name = list_files(&disk, ".log").pop().unwrap();
-            assert_eq!(read_file(&disk, &name)[VERSION_OFFSET], 4);
+            assert_eq!(read_file(&disk, &name)[VERSION_OFFSET], 5);
             assert_eq!(store.recovered.journal_records, expected.journal_records);
             assert_eq!(store.recovered.pending_batches, expected.pending_batches);
             assert_eq!(store.reader.get_last_height(), height);
@@ -204,7 +204,7 @@ fn an_unknown_version_is_refused_by_name() {
         let message = script.open_store(&disk).err().unwrap().to_string();
         assert_eq!(
             message,
-            format!("{name} has disk format version 99; this program reads up to 4")
+            format!("{name} has disk format version 99; this program reads up to 5")
         );
     }
 }
