@@ -33,6 +33,7 @@
 #![doc = include_str!("overview.md")]
 
 mod agreement;
+mod business_days;
 mod client;
 mod config;
 mod connection;

@@ -82,6 +82,10 @@ fn build_queries() -> Vec<NodeQuery> {
         },
         NodeQuery::Found(build_founding()),
         NodeQuery::TakeoverTime { view },
+        NodeQuery::BusinessDays {
+            first_height: 1,
+            last_height: 2,
+        },
         NodeQuery::Ledger(LedgerQuery::Extract {
             day: Some(Day(1)),
             min_height: 1,

@@ -165,6 +165,16 @@ pub fn build_requests() -> Vec<Arc<SignedRequest>> {
         Query::AdminSequence,
         Query::TimeFalls,
         Query::HasUnguardedIds,
+        Query::Guards(vec![dimora_types::GuardLookup {
+            created_at: dimora_types::Timestamp(1),
+            checks: RepeatChecks {
+                guards: [
+                    Some(Guard::new("key", "value", GuardMode::AnyOutcome)),
+                    None,
+                ],
+                ..RepeatChecks::NONE
+            },
+        }]),
         Query::DetailsKeys(vec![BankId(2)]),
     ];
     let sign_as_bank =

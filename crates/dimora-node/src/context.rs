@@ -15,6 +15,7 @@ use dimora_types::{
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
 
+use crate::business_days::BusinessDays;
 use crate::catch_up_budget::CatchUpBudget;
 use crate::entry_watch::EntryWatch;
 use crate::error::NodeError;
@@ -34,6 +35,7 @@ pub struct Context {
     pub auditors: RwLock<BTreeSet<PublicKey>>,
     /// The nodes that are barred from leading after the last executed block.
     pub barred_nodes: RwLock<BTreeSet<NodeId>>,
+    pub business_days: RwLock<BusinessDays>,
     /// True if `node.toml` asks to delete old blocks.
     pub is_pruning: bool,
     /// What the retention rule after the last executed block lets this node delete.

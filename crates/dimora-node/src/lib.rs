@@ -16,6 +16,7 @@
 //! order.
 
 mod banks;
+mod business_days;
 mod catch_up_budget;
 mod config;
 mod config_file;

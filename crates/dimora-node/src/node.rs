@@ -14,6 +14,7 @@ use dimora_types::ReplicaStatus;
 use tokio::sync::{mpsc, watch};
 
 use crate::banks::{BankService, ReceiptDispatcher, Shards};
+use crate::business_days::BusinessDays;
 use crate::catch_up_budget::CatchUpBudget;
 use crate::config::NodeConfig;
 use crate::context::{Context, merge_nodes};
@@ -144,6 +145,7 @@ impl Node {
             directory: directory.into(),
             auditors: store.executor.ledger().auditors().clone().into(),
             barred_nodes: Default::default(),
+            business_days: BusinessDays::new(&store.executor).into(),
             is_pruning: matches!(config.retention, Retention::Prune { .. }),
             pruning_permission: retention_rule.get_permission(node).into(),
             current_nodes: watch::Sender::new(current_nodes),

@@ -13,6 +13,7 @@ use crate::block::{BlockCertificate, Reply};
 use crate::cluster_update::ClusterUpdate;
 use crate::currency::Currency;
 use crate::customer_details::{DetailsRequest, MAX_PAGE_DETAILS_COUNT, SealedDetails};
+use crate::cut_off::{DayStart, MAX_BUSINESS_DAY_COUNT};
 use crate::encoding::decode_list;
 use crate::entry_poll::{AccountTail, EntryPoll};
 use crate::evidence::{Attestation, Evidence};
@@ -118,6 +119,11 @@ pub enum NodeQuery {
     Links,
     /// Open to any key: the nodes that the last executed block bars from leading the master.
     BarredNodes,
+    /// Open to any key: the business days of these blocks. One from before rule version 4 has none.
+    BusinessDays {
+        first_height: Height,
+        last_height: Height,
+    },
 }
 
 /// Consecutive entries of one account. They are immutable, so all correct nodes answer alike. A
@@ -197,6 +203,10 @@ pub enum Answer {
     ),
     Links(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] Vec<LinkStatus>),
     BarredNodes(#[borsh(deserialize_with = "decode_list::<MAX_NODE_COUNT, _>")] Vec<NodeId>),
+    /// By ascending height.
+    BusinessDays(
+        #[borsh(deserialize_with = "decode_list::<MAX_BUSINESS_DAY_COUNT, _>")] Vec<DayStart>,
+    ),
 }
 
 /// Why one node does not serve a submission or a query. It is never an outcome of the ledger.

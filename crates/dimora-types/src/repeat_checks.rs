@@ -12,7 +12,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{read_if_flagged, write_if_present};
 use crate::hash::hash_value;
+use crate::ids::Timestamp;
 use crate::varint::build_decode_error;
+
+/// The limit on the items of one [`crate::Query::Guards`].
+pub const MAX_GUARD_LOOKUP_COUNT: usize = 128;
 
 const FLAG_UNDATED: u8 = 1;
 const FLAG_CUSTOMERS: u8 = 2;
@@ -36,6 +40,13 @@ pub struct Guard {
     pub key: [u8; 16],
     pub value: [u8; 8],
     pub mode: GuardMode,
+}
+
+/// The fields of a transfer that decide whether its guards are in conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GuardLookup {
+    pub created_at: Timestamp,
+    pub checks: RepeatChecks,
 }
 
 /// When a transfer writes its guard.

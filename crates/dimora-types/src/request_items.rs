@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 
-use crate::operation::{Operation, TAG_TRANSFERS, read_item_count};
+use crate::operation::{Operation, Query, TAG_TRANSFERS, read_item_count};
 use crate::transfer::{Decision, Transfer};
 use crate::transfer_view::TransferView;
 use crate::varint::build_decode_error;
@@ -35,6 +35,10 @@ fn count_items(operation: &Operation) -> ItemCounts {
     let (resolution_count, read_count) = match operation {
         Operation::Resolve(resolutions) => (resolutions.len(), resolutions.len()),
         Operation::Pin(request) => (0, request.start.iter().chain(&request.end).count()),
+        Operation::Query {
+            query: Query::Guards(lookups),
+            ..
+        } => (0, lookups.iter().map(|it| it.checks.count_lookups()).sum()),
         _ => (0, 0),
     };
     ItemCounts {

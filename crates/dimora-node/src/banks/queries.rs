@@ -232,6 +232,15 @@ impl QuerySession {
                 let nodes = context.barred_nodes.read().iter().copied().collect();
                 Ok(Some(Answer::BarredNodes(nodes)))
             }
+            NodeQuery::BusinessDays {
+                first_height,
+                last_height,
+            } => {
+                context.check_agreement(last_height)?;
+                let days = context.business_days.read();
+                let starts = days.list_days(first_height, last_height)?;
+                Ok(Some(Answer::BusinessDays(starts)))
+            }
             NodeQuery::FoundingState => {
                 Ok(Some(Answer::FoundingState(context.get_founding_state())))
             }

@@ -137,6 +137,7 @@ impl SerialStage {
             *context.auditors.write() = executor.ledger().auditors().clone();
         }
         context.update_barred_nodes(executor.ledger().barred_nodes());
+        context.business_days.write().record_block(executor);
         let rule = executor.ledger().get_retention_rule();
         *context.pruning_permission.write() = rule.get_permission(context.node);
         (context.command_inbox).record_block(executor.ledger(), preparation.block());

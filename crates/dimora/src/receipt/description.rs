@@ -85,6 +85,10 @@ pub fn describe_receipt(
             json!({ "kind": "unguarded_ids", "has_unguarded_ids": has_ids }),
             format!("The id window can hold transfers from before rule version 4: {has_ids}"),
         ),
+        (Outcome::Guards(conflicts), ..) => describe(
+            json!({ "kind": "guards", "conflicts": conflicts }),
+            format!("The guards of {owner} are in conflict: {conflicts:?}"),
+        ),
         (Outcome::Pins(pins), ..) => {
             let [start, end] = [pins.start, pins.end]
                 .map(|count| count.map_or("no pin".to_owned(), |it| format!("{it} entries")));
