@@ -104,6 +104,14 @@ async def check_receipts(
     return violations
 
 
+def is_evidence_required(view: int, history: History, skipped_views: set[int]) -> bool:
+    """One of `skipped_views` needs evidence only if a fault of its master has ended it."""
+    return view not in skipped_views or any(
+        fault.is_master_affected and fault.first_view == view < fault.last_view
+        for fault in history.faults
+    )
+
+
 async def check_evidence(
     product: Product,
     history: History,
@@ -112,14 +120,13 @@ async def check_evidence(
 ) -> list[Violation]:
     """Every ended view has valid evidence. One of `skipped_views` may have none."""
     violations, verified_count = [], 0
-    replaced_views = {it.first_view for it in history.faults if it.is_master_affected}
     view_count = (await product.run_command("status"))[1]["view"]
     for view in range(view_count):
         exit_code, evidence = await product.run_command("watchdog", "export", view)
         if exit_code == 0:
             violations += await check_document(product, "evidence", evidence, generator)
             verified_count += 1
-        elif view not in skipped_views - replaced_views:
+        elif is_evidence_required(view, history, skipped_views):
             violations.append(Violation("missing_evidence", f"{view}: {evidence}"))
     print(f"verified the evidence of {verified_count} of {view_count} views")
     return violations

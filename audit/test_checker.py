@@ -7,7 +7,7 @@ import unittest
 from typing import Any
 
 from .check_imports import Import, check_debits, check_imports
-from .check_offline import compare_ledgers
+from .check_offline import compare_ledgers, is_evidence_required
 from .check_testbed import Row, check_rows
 from .checker import check_history
 from .history import Call, Entry, Fault, History, Read, Transfer
@@ -146,6 +146,15 @@ class CheckerTest(unittest.TestCase):
                 tables = vars(history) | {"statement": history.statements["a"]}
                 tables[table][index] = tables[table][index]._replace(**changes)
                 self.assert_violation(history, rule)
+
+    def test_skipped_view_needs_evidence_only_if_a_fault_has_ended_it(self) -> None:
+        for last_view, skipped_views, expected in [
+            (4, {3}, True),
+            (3, {3}, False),
+            (3, set(), True),
+        ]:
+            history = History(faults=[Fault("kill", 0, 1, True, True, 3, last_view)])
+            self.assertEqual(is_evidence_required(3, history, skipped_views), expected)
 
     def test_refusal_outside_its_limits_is_detected(self) -> None:
         for rules, times in (
