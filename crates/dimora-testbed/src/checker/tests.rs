@@ -169,6 +169,23 @@ fn lost_block_is_detected() {
 }
 
 #[test]
+fn block_that_no_node_stores_is_lost_unless_a_node_has_pruned_it() {
+    for (stored_heights, expected_kinds) in [
+        ([&[1][..], &[4, 5], &[4, 5], &[4, 5]], vec![]),
+        ([&[1, 5], &[4, 5], &[4, 5], &[4, 5]], vec![]),
+        ([&[1], &[2, 4, 5], &[2, 4, 5], &[1, 5]], vec![LostTransfer]),
+        ([&[1], &[4], &[4], &[4]], vec![LostTransfer]),
+    ] {
+        let mut run = Run::build_correct();
+        let build_block = |height: &u64| (*height, Digest([*height as u8; 32]));
+        run.history.blocks = [1, 2, 3, 4, 5].iter().map(build_block).collect();
+        let chains = stored_heights.map(|heights| heights.iter().map(build_block).collect());
+        run.ledger.chains = chains.into_iter().enumerate().collect();
+        assert_eq!(run.list_violations(), expected_kinds, "{stored_heights:?}");
+    }
+}
+
+#[test]
 fn doubled_transfer_is_detected() {
     let mut run = Run::build_correct();
     run.add_entries(4, 1, 10, EntryKind::Transfer);
