@@ -58,6 +58,8 @@ pub struct BankService {
     members: Mutex<HashMap<PublicKey, Arc<Member>>>,
     /// All unregistered keys share the limits of one member.
     anonymous_member: Arc<Member>,
+    /// Held while a large answer to an unregistered key waits for their common byte rate.
+    anonymous_answer_turn: tokio::sync::Mutex<()>,
     connections: Quota,
     buffers: Quota,
     outbox_limit: Arc<Limit>,
@@ -94,6 +96,7 @@ impl BankService {
             response_filter,
             members: Mutex::default(),
             anonymous_member: Arc::new(anonymous_member),
+            anonymous_answer_turn: Default::default(),
             member_connection_limit: limits.create("bank_connections", member_connection_count),
             connections: Quota::new(limits.create("client_connections", connection_count)),
             buffers: Quota::new(limits.create("client_buffer_bytes", MAX_BUFFER_BYTES)),

@@ -257,24 +257,46 @@ impl Session<'_> {
     /// Returns when reading may resume. The member's debt delays a connection only once that has
     /// used up its own allowance.
     fn charge_bytes(&mut self, byte_count: usize) -> Option<Instant> {
+        let resume_at = self.charge_member(byte_count);
+        let is_allowed = self.charge_own_allowance(byte_count);
+        resume_at.filter(|_| !is_allowed)
+    }
+
+    /// Returns when the member's debt is paid. That of unregistered keys stops at `MAX_ANONYMOUS_DEBT`.
+    fn charge_member(&self, byte_count: usize) -> Option<Instant> {
         let mut traffic = self.member.traffic.lock();
         let now = Instant::now();
         let is_debt_full = self.own_allowance.is_some()
             && traffic.charge_bytes(0, now) > Some(now + MAX_ANONYMOUS_DEBT);
-        let shared_bytes = if is_debt_full { 0 } else { byte_count };
-        let resume_at = traffic.charge_bytes(shared_bytes, now);
+        traffic.charge_bytes(if is_debt_full { 0 } else { byte_count }, now)
+    }
+
+    /// Returns true if the connection's key is unregistered, and its allowance covers `byte_count`.
+    fn charge_own_allowance(&mut self, byte_count: usize) -> bool {
         let message_count = byte_count.div_ceil(MIN_CHARGED_BYTES) as f64;
         let allowance = self.own_allowance.as_mut();
-        let is_allowed = allowance.is_some_and(|it| it.charge(message_count, now).is_zero());
-        resume_at.filter(|_| !is_allowed)
+        allowance.is_some_and(|it| it.charge(message_count, Instant::now()).is_zero())
     }
 
     /// Charges a queued answer before it is written, so that reconnecting gains nothing.
     async fn pace_answer(&mut self, byte_count: usize) {
-        if byte_count > MAX_FREE_ANSWER_BYTES
-            && let Some(resume_at) = self.charge_bytes(byte_count - MAX_FREE_ANSWER_BYTES)
-        {
-            let _lease = self.buffers.charge(self.writer.queued_bytes());
+        if byte_count <= MAX_FREE_ANSWER_BYTES {
+            return;
+        }
+        let byte_count = byte_count - MAX_FREE_ANSWER_BYTES;
+        if self.charge_own_allowance(byte_count) {
+            self.charge_member(byte_count);
+            return;
+        }
+        let _lease = self.buffers.charge(self.writer.queued_bytes());
+        // Each answer is charged in full. Those to unregistered keys wait for each other first, so
+        // their debt exceeds `MAX_ANONYMOUS_DEBT` by one answer at most.
+        let _turn = match self.own_allowance {
+            Some(_) => Some(self.service.anonymous_answer_turn.lock().await),
+            None => None,
+        };
+        let resume_at = (self.member.traffic.lock()).charge_bytes(byte_count, Instant::now());
+        if let Some(resume_at) = resume_at {
             sleep_until(resume_at.into()).await;
         }
     }

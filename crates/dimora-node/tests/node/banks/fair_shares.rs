@@ -3,15 +3,17 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use dimora_ledger::testing::derive_test_key;
 use dimora_transport::{
     Channel, ConnectFuture, Connection, Connector, Dialer, Endpoint, TcpConnector,
 };
 use dimora_types::{
-    AdminAction, Answer, BankId, ClientMessage, Currency, Digest, HistoryRange,
+    ActionBatch, AdminAction, Answer, BankId, ClientMessage, Currency, Digest, HistoryRange,
     MAX_CLIENT_MESSAGE_BYTES, MAX_OPERATOR_COUNT, NodeId, NodeMessage, NodeQuery, Operation,
-    OperatorSignature, Query, Refusal, SecretKey, SignedCommand, SignedRequest, Submitter,
+    OperatorSignature, Query, Refusal, SecretKey, SignedCommand, SignedRequest, Submitter, encode,
+    hash_value,
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -290,6 +292,49 @@ async fn reconnecting_does_not_grow_the_debt_that_unregistered_keys_share() {
     // The bucket's capacity, one second of debt, and the last charge.
     let usage = read_limit(&cluster, "usage", "anonymous_bytes_per_s").await;
     assert!(usage <= f64::from((4 << 20) + (64 << 10)), "{usage}");
+}
+
+#[tokio::test]
+async fn large_answers_on_many_connections_keep_to_the_rate_of_unregistered_keys() {
+    const CONNECTION_COUNT: usize = 80;
+    let cluster = Cluster::start().await;
+    let change_key = |seed: u32| AdminAction::SetBankKey {
+        bank: BankId(2),
+        public_key: SecretKey::from_seed(hash_value("test", &seed).0).public_key(),
+    };
+    let batch = ActionBatch::new((0..4000).map(change_key).collect(), Digest::default());
+    let command = (cluster.spec).sign_command(1, AdminAction::Batch(batch.into()));
+    let operator_key = dimora_ledger::testing::derive_test_key(Submitter::Operator(0));
+    let mut operator = cluster.connect(0, operator_key).await;
+    operator.submit(command).await.unwrap();
+    let query = NodeQuery::Updates {
+        after_sequence: 0,
+        includes_pending: false,
+    };
+    let mut bank = cluster.connect(0, get_bank_key(1)).await;
+    wait_until("the node has proven the update", async || {
+        matches!(bank.query(query.clone()).await, Ok(Answer::Updates(page)) if !page.is_empty())
+    })
+    .await;
+
+    let started_at = Instant::now();
+    let read_page = |_| async {
+        let mut client = cluster.connect(0, SecretKey::from_seed([9; 32])).await;
+        loop {
+            if let Ok(answer) = client.query(query.clone()).await {
+                return encode(&answer).len();
+            }
+        }
+    };
+    let sizes = futures::future::join_all((0..CONNECTION_COUNT).map(read_page)).await;
+    // The rate is 2 MiB/s with a burst of one second, and 8 KiB of each answer are free.
+    let charged_mib =
+        sizes.iter().map(|it| it - (9 << 10)).sum::<usize>() as f64 / f64::from(1 << 20);
+    let elapsed_s = started_at.elapsed().as_secs_f64();
+    assert!(
+        charged_mib <= 2.0 * (elapsed_s + 1.0),
+        "{charged_mib} MiB in {elapsed_s} s"
+    );
 }
 
 #[tokio::test]
