@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use clap::Args;
-use dimora_client::DetailsKeyring;
+use dimora_client::{ClientError, DetailsKeyring};
 use dimora_gateway::http::{
     AccessLog, ServerOptions, Token, Tokens, bind_listener, load_tls_acceptor, serve,
 };
@@ -142,13 +142,18 @@ impl Command {
     }
 }
 
-/// A failure does not stop the gateway, since transfers without details need no key.
+/// Returns once the ledger has a key of the bank, since it rejects customer payments to the bank until
+/// then. A failure does not stop the gateway, since transfers without details need no key.
 async fn set_up_details_key(keyring: DetailsKeyring) {
+    let mut reported_reason = None;
     while let Err(error) = keyring.set_up_key().await {
-        if !error.is_retryable() {
+        if !error.is_retryable() && reported_reason.replace(error.reason()) != Some(error.reason())
+        {
             print_diagnostic(format_args!(
                 "warning: the gateway can neither send nor read customer details: {error}"
             ));
+        }
+        if matches!(error, ClientError::DetailsKeyMissing { .. }) {
             return;
         }
         tokio::time::sleep(KEY_RETRY_DELAY).await;

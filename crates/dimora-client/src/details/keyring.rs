@@ -93,10 +93,13 @@ impl DetailsKeyring {
         }
     }
 
-    /// Makes an ordered read, and fails if the secret file lacks the bank's current key.
+    /// Makes an ordered read, and fails if the secret file lacks the bank's current key. If the
+    /// ledger has none, as after a resumption that has rolled it back, it calls [`Self::set_up_key`].
     pub async fn verify_key(&self) -> Result<(), ClientError> {
-        let key = self.read_own_key().await?;
-        key.map_or(Ok(()), |key| self.adopt_key(key).map(drop))
+        match self.read_own_key().await? {
+            Some(key) => self.adopt_key(key).map(drop),
+            None => self.refresh_own_key().await.map(drop),
+        }
     }
 
     /// Adds the bank's next key to the secret file, so that the file can be copied to its other

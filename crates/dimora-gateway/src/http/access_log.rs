@@ -2,11 +2,13 @@
 //!
 //! Invariant: a record has no text from the caller. Its route is the pattern, without ids or a query.
 
-use std::fs::OpenOptions;
-use std::io::{self, Write as _};
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use axum::Extension;
@@ -24,7 +26,36 @@ use crate::time::format_time;
 const MAX_BUFFERED_LINE_COUNT: usize = 65_536;
 const METHODS: [&str; 3] = ["GET", "HEAD", "POST"];
 
-pub struct AccessLog(NonBlocking);
+pub struct AccessLog {
+    writer: NonBlocking,
+    failed_line_count: Arc<AtomicUsize>,
+}
+
+/// Counts the lines that the file refuses, since the writer's thread discards their errors.
+struct LogFile {
+    file: File,
+    failed_line_count: Arc<AtomicUsize>,
+    is_failing: bool,
+}
+
+impl Write for LogFile {
+    /// Each call gets one whole line.
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let result = self.file.write_all(line);
+        if let Err(error) = &result {
+            self.failed_line_count.fetch_add(1, Ordering::Relaxed);
+            if !self.is_failing {
+                tracing::warn!(%error, "cannot write the access log, so its lines are dropped");
+            }
+        }
+        self.is_failing = result.is_err();
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
 
 impl AccessLog {
     /// Appends to `path`. Dropping the guard writes the buffered lines.
@@ -34,13 +65,24 @@ impl AccessLog {
             .create(true)
             .mode(0o600)
             .open(path)?;
+        let failed_line_count = Arc::<AtomicUsize>::default();
         let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINE_COUNT);
-        let (writer, guard) = builder.finish(file);
-        Ok((Self(writer), guard))
+        let (writer, guard) = builder.finish(LogFile {
+            file,
+            failed_line_count: failed_line_count.clone(),
+            is_failing: false,
+        });
+        Ok((
+            Self {
+                writer,
+                failed_line_count,
+            },
+            guard,
+        ))
     }
 
     pub(super) fn count_dropped_lines(&self) -> usize {
-        self.0.error_counter().dropped_lines()
+        self.writer.error_counter().dropped_lines() + self.failed_line_count.load(Ordering::Relaxed)
     }
 }
 
@@ -62,7 +104,7 @@ pub async fn record_request(
     gateway
         .metrics
         .record_request(method, route, status, duration);
-    if let Some(AccessLog(writer)) = &gateway.access_log {
+    if let Some(AccessLog { writer, .. }) = &gateway.access_log {
         let record = json!({
             "time": format_time(read_wall_clock()),
             "peer": peer,

@@ -6,6 +6,7 @@ mod access_log;
 mod accounts;
 mod batcher;
 mod calls;
+mod connection_slots;
 mod credits;
 mod error;
 mod events;

@@ -59,7 +59,7 @@ pub async fn check_health() -> &'static str {
 /// Check that a payment could settle now
 #[utoipa::path(get, path = "/ready", security(()), responses(
     (status = 200, description = "`ready`", body = String),
-    (status = 503, description = "There is no quorum, the key has been replaced, the signer fails, or the details secret is outdated", body = ApiError),
+    (status = 503, description = "There is no quorum, the key has been replaced, the signer fails, or the details key is not registered or not in the details secret", body = ApiError),
 ))]
 pub async fn check_readiness(
     State(gateway): SharedGateway,

@@ -4,6 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
@@ -14,17 +16,23 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
+use super::connection_slots::{ConnectionSlot, ConnectionSlots};
 use super::routes::build_router;
 use super::state::{Gateway, ServerOptions};
 
 /// Further connections are closed at once. In the listen backlog they would wait for
 /// `IDLE_TIMEOUT` behind idle ones.
 const MAX_CONNECTION_COUNT: usize = 16_384;
+/// The descriptors of the runtime, the log, the secret files and the temporary files of imports and exports.
+const RESERVED_FILE_COUNT: usize = 128;
+/// A client dials each address of a node, and compares the node's updates on a connection of their own.
+const RESERVED_FILES_PER_NODE: usize = 4;
 const LISTEN_BACKLOG: u32 = 4096;
 /// A connection that sends no complete request header for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
@@ -49,6 +57,22 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// Callers never hold the descriptors that the gateway needs to reconnect to the nodes.
+fn compute_connection_limit(node_count: usize) -> usize {
+    let file_limit = getrlimit(Resource::Nofile).current;
+    let file_limit = file_limit.map_or(usize::MAX, |limit| limit as usize);
+    let reserved_count = RESERVED_FILE_COUNT + RESERVED_FILES_PER_NODE * node_count;
+    let limit = MAX_CONNECTION_COUNT.min(file_limit - reserved_count.min(file_limit / 2));
+    if limit < MAX_CONNECTION_COUNT {
+        tracing::warn!(
+            file_limit,
+            limit,
+            "the limit on open files lowers the limit on connections"
+        );
+    }
+    limit
+}
+
 /// Serves until `shutdown` completes, and then gives the requests in progress the client's timeout
 /// to finish, counted from the end of the last import or export.
 pub async fn serve(
@@ -63,35 +87,37 @@ pub async fn serve(
     let gateway = Arc::new(Gateway::new(keyring, options, shutdown_receiver));
     let router = build_router(gateway.clone());
     let connections = GracefulShutdown::new();
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let connection_limit = compute_connection_limit(gateway.client().cluster().nodes().len());
+    let mut slots = ConnectionSlots::new(connection_limit);
     let mut shutdown = pin!(shutdown);
     loop {
         let accepted = tokio::select! {
             () = &mut shutdown => break,
             accepted = listener.accept() => accepted,
         };
-        match (accepted, permits.clone().try_acquire_owned()) {
-            (Ok((stream, _)), Ok(permit)) => {
-                let connection =
-                    serve_connection(stream, tls.clone(), router.clone(), connections.watcher());
-                tokio::spawn(async move {
-                    if let Err(error) = connection.await {
-                        tracing::debug!(%error, "connection failed");
-                    }
-                    drop(permit);
-                });
-            }
-            (Ok(_), Err(_)) => {
-                tracing::warn!(
-                    limit = MAX_CONNECTION_COUNT,
-                    "closing a connection beyond the limit"
-                );
-            }
-            (Err(error), _) => {
+        let stream = match accepted {
+            Ok((stream, _)) => stream,
+            Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
             }
-        }
+        };
+        let Some(slot) = slots.acquire_slot().await else {
+            tracing::warn!(
+                limit = connection_limit,
+                "closing a connection beyond the limit"
+            );
+            continue;
+        };
+        let (tls, gateway, router) = (tls.clone(), gateway.clone(), router.clone());
+        let watcher = connections.watcher();
+        tokio::spawn(async move {
+            let connection = serve_connection(stream, tls, &gateway, &slot, router, watcher);
+            if let Some(Err(error)) = slot.eviction_signal.run_until_cancelled(connection).await {
+                tracing::debug!(%error, "connection failed");
+            }
+        });
     }
     drop((listener, shutdown_sender));
     let wait_for_deadline = async {
@@ -112,6 +138,8 @@ pub async fn serve(
 async fn serve_connection(
     stream: TcpStream,
     tls: Option<TlsAcceptor>,
+    gateway: &Gateway,
+    slot: &ConnectionSlot,
     router: Router,
     watcher: Watcher,
 ) -> io::Result<()> {
@@ -124,7 +152,12 @@ async fn serve_connection(
         None => Either::Right(stream),
     };
     let router = TowerToHyperService::new(router);
+    let has_token = AtomicBool::new(false);
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        if !has_token.load(Relaxed) && gateway.tokens.find_access(request.headers()).is_some() {
+            has_token.store(true, Relaxed);
+            slot.exempt_from_eviction();
+        }
         request.extensions_mut().insert(peer);
         router.call(request)
     });

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -35,12 +35,12 @@ impl Gateway {
     ) -> Self {
         let arguments =
             format!("gateway --json --listen 127.0.0.1:0 --cluster cluster.toml {options}");
-        let mut process = fixture
-            .build_command(&arguments)
-            .envs(variables.iter().copied())
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
+        let mut command = fixture.build_command(&arguments);
+        Self::start_command(fixture, command.envs(variables.iter().copied()))
+    }
+
+    pub fn start_command(fixture: &Fixture, command: &mut Command) -> Self {
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap())
             .lines()
             .next()

@@ -5,4 +5,5 @@ pub mod answers;
 mod endpoints;
 pub mod fixture;
 mod limits;
+mod recovery;
 mod streams;
