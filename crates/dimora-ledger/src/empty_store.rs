@@ -6,7 +6,7 @@ use std::hint::black_box;
 use dimora_types::{Evidence, TransferKey, TransferRecord, View};
 
 use crate::id_log::{PageRecords, RecordLocation};
-use crate::store::LedgerStore;
+use crate::store::{LedgerStore, StoredRecord};
 
 /// Has no record, and keeps none. Execution on it is correct only while every transfer id is new.
 pub struct EmptyStore;
@@ -18,7 +18,15 @@ impl LedgerStore for EmptyStore {
         &mut self,
         _: &TransferKey,
         _: Option<u32>,
-    ) -> Result<Option<TransferRecord>, Infallible> {
+    ) -> Result<Option<StoredRecord>, Infallible> {
+        Ok(None)
+    }
+
+    fn get_earlier_record(
+        &mut self,
+        _: &TransferKey,
+        _: u64,
+    ) -> Result<Option<StoredRecord>, Infallible> {
         Ok(None)
     }
 

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use dimora_types::{
-    AccountEntry, BankId, Currency, Evidence, Timestamp, TransferKey, TransferRecord, View,
-};
+use dimora_types::{AccountEntry, BankId, Currency, Evidence, TransferKey, TransferRecord, View};
+use smallvec::SmallVec;
 
-use crate::id_log::{PageRecords, RecordLocation, decode_id_page};
+use crate::id_log::{IdLog, PageRecords, RecordLocation, decode_id_page};
 use crate::postings::BlockPostings;
-use crate::store::LedgerStore;
+use crate::store::{LedgerStore, StoredRecord};
 
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore {
-    pub records: BTreeMap<TransferKey, TransferRecord>,
+    /// The records of each key, oldest first. No list is empty.
+    pub records: BTreeMap<TransferKey, SmallVec<[StoredRecord; 1]>>,
     pub permanent_records: BTreeMap<TransferKey, TransferRecord>,
     pub entries: BTreeMap<(BankId, Currency), Vec<AccountEntry>>,
     pub evidence: BTreeMap<View, Evidence>,
@@ -37,10 +37,17 @@ impl MemoryPages {
 }
 
 impl MemoryStore {
-    /// Drops the records that no longer count at `record_horizon`.
-    pub fn prune_records(&mut self, record_horizon: Timestamp) {
-        self.records
-            .retain(|_, record| record.retain_until >= record_horizon);
+    /// Drops the pages that `id_log` no longer lists, as a checkpoint does.
+    pub fn prune_records(&mut self, id_log: &IdLog) {
+        self.pages.0.retain(|number, _| id_log.lists_page(*number));
+        self.records.retain(|_, versions| {
+            versions.retain(|stored| id_log.lists_page(stored.page_number));
+            !versions.is_empty()
+        });
+    }
+
+    pub fn get_newest_record(&self, key: &TransferKey) -> Option<TransferRecord> {
+        Some(self.records.get(key)?.last()?.record)
     }
 }
 
@@ -51,8 +58,19 @@ impl LedgerStore for MemoryStore {
         &mut self,
         key: &TransferKey,
         _: Option<u32>,
-    ) -> Result<Option<TransferRecord>, Infallible> {
-        Ok(self.records.get(key).copied())
+    ) -> Result<Option<StoredRecord>, Infallible> {
+        self.get_earlier_record(key, u64::MAX)
+    }
+
+    fn get_earlier_record(
+        &mut self,
+        key: &TransferKey,
+        end_page_number: u64,
+    ) -> Result<Option<StoredRecord>, Infallible> {
+        let mut versions = self.records.get(key).into_iter().flatten();
+        Ok(versions
+            .rfind(|stored| stored.page_number < end_page_number)
+            .copied())
     }
 
     fn put_record(
@@ -62,7 +80,11 @@ impl LedgerStore for MemoryStore {
         location: RecordLocation<'_>,
     ) {
         self.pages.append_record(location);
-        self.records.insert(key, record);
+        let page_number = location.page_number;
+        (self.records.entry(key).or_default()).push(StoredRecord {
+            page_number,
+            record,
+        });
     }
 
     fn get_permanent_record(

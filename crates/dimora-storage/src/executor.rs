@@ -19,7 +19,9 @@ use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
 use crate::log::LogReader;
 use crate::outcomes::{BlockRecord, OutcomeLog};
-use crate::state::{BlockPreparer, FlushedLogs, Preparation, SharedState, State, StateSource};
+use crate::state::{
+    BlockPreparer, CertifiedLog, FlushedLogs, Preparation, SharedState, State, StateSource,
+};
 use crate::worker::{JobHandle, Worker};
 
 /// Attempts to open an unusable checkpoint are this many times as far apart as they last.
@@ -39,6 +41,7 @@ pub struct Executor {
     /// Set while `state` is a placeholder for a checkpoint that is unusable.
     reopen_at: Option<Instant>,
     log: Arc<LogReader>,
+    pub(crate) certified_log: CertifiedLog,
     source: StateSource,
     /// Receives the header of each executed block, if the state is known to be genuine.
     pub(crate) headers: Option<Arc<HeaderStore>>,
@@ -65,6 +68,7 @@ impl Executor {
             checkpoint_height: state.ledger.height(),
             preparer: BlockPreparer::new(state.ids.get_probers()),
             state,
+            certified_log: CertifiedLog::new(log.clone(), &source.cluster),
             log,
             headers: None,
             outcomes: None,
@@ -120,7 +124,7 @@ impl Executor {
     /// executor usable.
     fn read_record(&mut self, log: IdLogKind, key: &TransferKey) -> Result<Option<TransferRecord>> {
         let mut damage = match catch_damage(self.state.ids.get_mut(log).get_record(key, None))? {
-            Ok(record) => return Ok(record),
+            Ok(stored) => return Ok(stored.map(|stored| stored.record)),
             Err(damage) => Some(damage),
         };
         let height = self.ledger().height();
@@ -136,7 +140,7 @@ impl Executor {
                 .ids
                 .get_mut(log)
                 .get_record(key, None)
-                .map(Some)
+                .map(|stored| Some(stored.map(|stored| stored.record)))
         })?
         .ok_or_else(|| StorageError::AwaitingRepair(self.ledger().height() + 1))
     }
@@ -288,16 +292,18 @@ impl Executor {
         let previous_count = self.state.ids.active_record_count();
         let headers = self.headers.clone();
         let outcomes = self.outcomes.clone();
-        let executed = self
-            .state
-            .apply_block(preparation, move |block, executed, events| {
+        let executed = self.state.apply_block(
+            preparation,
+            &mut self.certified_log,
+            move |block, executed, events| {
                 if let Some(headers) = headers {
                     headers.insert(executed.header);
                 }
                 if let Some(outcomes) = outcomes {
                     outcomes.insert_record(BlockRecord::new(block, executed, events));
                 }
-            })?;
+            },
+        )?;
         // Expiries and the compaction of the id log write records without a request.
         let record_count = self.state.ids.active_record_count() - previous_count;
         self.transfers_since_checkpoint += preparation.operation_count.max(record_count);

@@ -127,6 +127,9 @@ impl LogWriter {
             .blocks
             .iter()
             .try_for_each(|block| self.appender.add_block(block))?;
+        for header in &group.supplied_headers {
+            self.log.add_supplied_header(*header);
+        }
         for certificate in &group.certificates {
             self.log.add_unwritten_certificate(certificate.clone());
             self.unwritten_certificates.push(certificate.clone());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::batch::SignedBatch;
-use crate::block::{Block, BlockCertificate};
+use crate::block::{Block, BlockCertificate, BlockHeader};
 use crate::proposal::SignedProposal;
 
 /// The writes of one group commit. After a crash, `journal_records` are present only if the
@@ -17,6 +17,9 @@ pub struct GroupCommit {
     /// Certificates of blocks that are in earlier group commits. Losing one loses no data, so they
     /// alone require no sync.
     pub certificates: Vec<Arc<BlockCertificate>>,
+    /// The certified results of those `blocks` of rule version 4 that a peer has supplied with a certificate.
+    /// They select among the results that such a block can have, and are not stored.
+    pub supplied_headers: Vec<BlockHeader>,
     /// Consensus records, opaque to storage. They are appended atomically.
     pub journal_records: Vec<Vec<u8>>,
     /// If set, `journal_records` atomically replace the whole journal. This is the checkpoint.

@@ -13,7 +13,7 @@ mod tests;
 
 use std::time::Duration;
 
-use dimora_types::{Height, SignedProposal, Timestamp};
+use dimora_types::{Height, RuleVersion, SignedProposal, Timestamp};
 
 use crate::environment::Environment;
 use crate::lanes::{Lane, Lanes};
@@ -91,6 +91,10 @@ impl Execution {
             match self.delivery.deliver_block(env, lanes, outbox) {
                 Ok(Some(block)) => {
                     self.delivered_at = env.uptime();
+                    if block.rule_version() == RuleVersion::V4 {
+                        let header = self.replies.get_supplied_header(block.height());
+                        outbox.writes_mut().supplied_headers.extend(header);
+                    }
                     notices.push(Notice::BlockDelivered(block));
                     for batch in lanes.take_abandoned_batches() {
                         notices.push(Notice::BatchAbandoned(batch));

@@ -112,6 +112,10 @@ impl ReplyCollector {
         }
     }
 
+    pub fn get_supplied_header(&self, height: Height) -> Option<BlockHeader> {
+        Some(self.collections.get(&height)?.supplied.as_ref()?.header)
+    }
+
     pub fn record_certificate(&mut self, certificate: Arc<BlockCertificate>) {
         if let Some(collection) = self.get_collection(certificate.header.height) {
             collection.supplied = Some(certificate);

@@ -1,6 +1,6 @@
 //! Advances the ledger by one block: its rules, its time, its requests, and then its hash.
 
-use dimora_types::{Block, Digest, Height, Outcome};
+use dimora_types::{Block, Digest, Height, Outcome, Timestamp};
 
 use super::Execution;
 use crate::ledger::Ledger;
@@ -64,12 +64,14 @@ impl Ledger {
         Ok(self.defer_sealing(results, finish))
     }
 
+    /// Returns the time that the next block proposes.
+    pub(crate) fn get_stamp(&self, block: &Block) -> Timestamp {
+        (block.proposal.time).unwrap_or_else(|| block.compute_time(self.time()))
+    }
+
     fn advance_time(&mut self, block: &Block) {
         let id_window = self.cluster.id_window();
-        let stamp = block
-            .proposal
-            .time
-            .unwrap_or_else(|| block.compute_time(self.time()));
+        let stamp = self.get_stamp(block);
         if self.rules().has_timeline {
             let (time, running_ms) = (self.time(), self.clock.running_ms());
             self.clock.apply_stamp(stamp, id_window);

@@ -4,6 +4,10 @@
 //! value, and its status and height are those of the transfer that wrote it. While that status is
 //! pending, its amount counts the reservations that have written it. A guard whose status is no
 //! outcome is void.
+//!
+//! From rule version 5 on, the pending transfers are counted in place of that amount, so a pending record
+//! that rule version 4 has left behind is void too. And a guard that ends before the record which it
+//! replaces takes that record's `retain_until`, with its own end in `extension.returned`.
 
 use std::collections::BTreeMap;
 
@@ -14,11 +18,35 @@ use dimora_types::{
 
 use super::Execution;
 use super::repeat_checks::rank_status;
+use crate::ledger::Ledger;
 use crate::permanent::FOR_EVER;
 use crate::store::{LedgerStore, build_internal_record};
 
 /// The status of a guard that only reservations have written on success, once all are released.
-const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
+pub(crate) const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
+
+#[derive(Default)]
+struct StoredGuard {
+    /// With its own end as `retain_until`. It is `None` if the record is void or has ended.
+    guard: Option<TransferRecord>,
+    /// That of the record, or time 0 if there is none.
+    retain_until: Timestamp,
+}
+
+impl Ledger {
+    /// Counts the reservations of `payer` that hold the key of `guard` with the value of `stored`.
+    pub(crate) fn count_guard_holders(
+        &self,
+        payer: BankId,
+        guard: &Guard,
+        stored: &TransferRecord,
+    ) -> u32 {
+        let Fingerprint::Short(value) = stored.details.fingerprint else {
+            return 0;
+        };
+        (self.books.pending.guard_holders()).get_count(payer, &Guard { value, ..*guard })
+    }
+}
 
 impl<S: LedgerStore> Execution<'_, S> {
     /// Returns the conflict of the first guard of `transfer` whose key holds another value.
@@ -31,7 +59,10 @@ impl<S: LedgerStore> Execution<'_, S> {
         for guard in transfer.repeat_checks.list_guards() {
             let key = self.cursor.get_guard_key(payer, guard);
             let is_other = |stored: &TransferRecord| !has_value(stored, guard);
-            let mut other = self.find_guard(&key, transfer)?.filter(is_other);
+            let stored = self.read_guard(&key, transfer)?;
+            let mut other = self
+                .apply_holders(payer, guard, stored.guard, 0)
+                .filter(is_other);
             if other.is_none()
                 && transfer.repeat_checks.is_undated
                 && guard.mode != GuardMode::OnSuccess
@@ -62,9 +93,12 @@ impl<S: LedgerStore> Execution<'_, S> {
             guards.filter(|it| it.mode == GuardMode::AnyOutcome || record.status.is_success())
         {
             let key = self.cursor.get_guard_key(payer, guard);
-            let stored = self.find_guard(&key, transfer)?;
-            if let Some(merged) = merge_guard(guard, record, stored) {
-                self.put_record(key, merged);
+            let stored = self.read_guard(&key, transfer)?;
+            // A new reservation is among the holders already.
+            let own_count = u32::from(record.status == TransferStatus::Pending);
+            let current = self.apply_holders(payer, guard, stored.guard, own_count);
+            if let Some(merged) = merge_guard(guard, record, current) {
+                self.put_guard(key, merged, stored.retain_until);
             }
         }
         Ok(())
@@ -79,12 +113,17 @@ impl<S: LedgerStore> Execution<'_, S> {
     ) -> Result<(), S::Error> {
         for guard in list_written_guards(transfer, record) {
             let key = self.cursor.get_guard_key(payer, guard);
-            if let Some(stored) = self.find_guard(&key, transfer)?
-                && stored.status == TransferStatus::Pending
-                && has_value(&stored, guard)
+            let stored = self.read_guard(&key, transfer)?;
+            if let Some(mut released) = stored.guard
+                && released.status == TransferStatus::Pending
+                && has_value(&released, guard)
             {
-                let mut released = stored;
-                released.details.amount.0 = stored.details.amount.0.saturating_sub(1);
+                released.details.amount.0 = match self.ledger.rules().counts_guard_holders {
+                    true => (self.ledger.books.pending.guard_holders())
+                        .get_count(payer, guard)
+                        .into(),
+                    false => released.details.amount.0.saturating_sub(1),
+                };
                 if released.details.amount == Amount::ZERO {
                     released.height = record.height;
                     released.status = match guard.mode {
@@ -92,19 +131,59 @@ impl<S: LedgerStore> Execution<'_, S> {
                         _ => record.status,
                     };
                 }
-                self.put_record(key, released);
+                self.put_guard(key, released, stored.retain_until);
             }
         }
         Ok(())
     }
 
-    fn find_guard(
+    fn read_guard(
         &mut self,
         key: &TransferKey,
         transfer: &Transfer,
-    ) -> Result<Option<TransferRecord>, S::Error> {
-        let stored = self.find_record(key, transfer)?;
-        Ok(stored.filter(|stored| stored.status != VOID))
+    ) -> Result<StoredGuard, S::Error> {
+        let Some(mut record) = self.read_record(key)? else {
+            return Ok(StoredGuard::default());
+        };
+        let retain_until = record.retain_until;
+        if let Some(Amount(end_ms)) = record.extension.returned.take() {
+            record.retain_until = Timestamp(end_ms);
+        }
+        let is_valid = record.status != VOID && self.is_retained_for(&record, transfer);
+        Ok(StoredGuard {
+            guard: is_valid.then_some(record),
+            retain_until,
+        })
+    }
+
+    /// Returns `stored`, which has the key of `guard`, unless it is pending and no reservation holds it.
+    /// `own_count` reservations that hold `guard` do not count.
+    fn apply_holders(
+        &self,
+        payer: BankId,
+        guard: &Guard,
+        stored: Option<TransferRecord>,
+        own_count: u32,
+    ) -> Option<TransferRecord> {
+        stored.filter(|stored| {
+            let own_count = if has_value(stored, guard) {
+                own_count
+            } else {
+                0
+            };
+            stored.status != TransferStatus::Pending
+                || !self.ledger.rules().counts_guard_holders
+                || self.ledger.count_guard_holders(payer, guard, stored) > own_count
+        })
+    }
+
+    /// `stored_until` is the `retain_until` of the record that `guard` replaces.
+    fn put_guard(&mut self, key: TransferKey, mut guard: TransferRecord, stored_until: Timestamp) {
+        if guard.retain_until < stored_until && self.ledger.rules().keeps_guard_retention {
+            guard.extension.returned = Some(Amount(guard.retain_until.0));
+            guard.retain_until = stored_until;
+        }
+        self.put_record(key, guard);
     }
 
     /// `record` has the final status of the undated `transfer`.

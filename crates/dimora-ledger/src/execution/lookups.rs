@@ -84,7 +84,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         key: &TransferKey,
     ) -> Result<Option<TransferRecord>, S::Error> {
         let key_index = find_key_index(&self.cursor.prepared.keys, self.cursor.key_index, key);
-        self.store.get_record(key, key_index)
+        (self.ledger.id_log).find_listed_record(self.store, key, key_index)
     }
 
     pub(super) fn read_permanent_record(

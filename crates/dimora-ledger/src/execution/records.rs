@@ -1,5 +1,7 @@
-//! Reads and writes the records of the id log. A record that the store still has counts only by the
-//! rules here, so the moment at which a store drops it changes no outcome.
+//! Reads and writes the records of the id log. A key's record is its newest in the listed pages.
+//!
+//! Invariant, from rule version 5 on: no record has a lower `retain_until` than the one that it replaces.
+//! So a superseded record has expired by the time that its successor's generation is dropped.
 
 use dimora_types::{
     PaymentDetails, RecordExtension, Timestamp, Transfer, TransferKey, TransferRecord,
@@ -7,7 +9,7 @@ use dimora_types::{
 };
 
 use super::Execution;
-use crate::limits::{MAX_COMPACTED_PAGE_COUNT, MAX_COMPACTION_LOOKUP_COUNT};
+use crate::id_log::Compaction;
 use crate::store::{LedgerStore, TransferSource};
 
 impl<S: LedgerStore> Execution<'_, S> {
@@ -18,13 +20,16 @@ impl<S: LedgerStore> Execution<'_, S> {
         key: &TransferKey,
         transfer: &Transfer,
     ) -> Result<Option<TransferRecord>, S::Error> {
-        Ok(self.read_record(key)?.filter(|record| {
-            let id_horizon = self.ledger.id_horizon();
-            record.retain_until >= id_horizon
-                || (self.add_id_window(transfer.created_at) >= id_horizon
-                    && record.retain_until >= transfer.created_at
-                    && record.retain_until >= self.ledger.compute_record_horizon())
-        }))
+        Ok((self.read_record(key)?).filter(|record| self.is_retained_for(record, transfer)))
+    }
+
+    #[inline(always)]
+    pub(super) fn is_retained_for(&self, record: &TransferRecord, transfer: &Transfer) -> bool {
+        let id_horizon = self.ledger.id_horizon();
+        record.retain_until >= id_horizon
+            || (self.add_id_window(transfer.created_at) >= id_horizon
+                && record.retain_until >= transfer.created_at
+                && record.retain_until >= self.ledger.compute_record_horizon())
     }
 
     /// Records the outcome that `transfer` reaches in this block.
@@ -68,22 +73,18 @@ impl<S: LedgerStore> Execution<'_, S> {
     /// Moves retained records out of the overdue generations. It changes no lookup's result.
     pub(super) fn compact_id_log(&mut self) -> Result<(), S::Error> {
         let horizon = self.ledger.compute_record_horizon();
-        let id_window = self.ledger.cluster.id_window();
-        let (mut page_count, mut lookup_count) = (0, 0);
-        while page_count < MAX_COMPACTED_PAGE_COUNT
-            && lookup_count < MAX_COMPACTION_LOOKUP_COUNT
-            && let Some(page_number) = self.ledger.id_log.take_overdue_page(horizon, id_window)
+        let mut compaction = Compaction::new(horizon, self.ledger.cluster.id_window());
+        while let Some((page_number, records)) =
+            compaction.read_next_page(&self.ledger.id_log, self.store)?
         {
-            let mut records = self.store.read_id_page(page_number)?;
-            records.retain(|(_, record)| record.retain_until >= horizon);
-            page_count += 1;
-            lookup_count += records.len();
             for (key, record) in records {
                 // A copy of a superseded record would hide the key's outcome.
-                if self.store.get_record(&key, None)? == Some(record) {
+                if (self.ledger.id_log).find_listed_record(self.store, &key, None)? == Some(record)
+                {
                     self.put_record(key, record);
                 }
             }
+            self.ledger.id_log.finish_compacted_page(page_number);
         }
         Ok(())
     }

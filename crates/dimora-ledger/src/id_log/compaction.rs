@@ -7,36 +7,89 @@ use std::time::Duration;
 
 use dimora_types::Timestamp;
 
-use super::{GENERATION_DURATION_DIVISOR, IdLog};
-use crate::limits::MAX_PENDING_TIMEOUT;
+use super::{GENERATION_DURATION_DIVISOR, Generation, IdLog, PageRecords};
+use crate::limits::{MAX_COMPACTED_PAGE_COUNT, MAX_COMPACTION_LOOKUP_COUNT, MAX_PENDING_TIMEOUT};
+use crate::store::LedgerStore;
 
-impl IdLog {
-    /// Returns the next page whose retained records the caller must append again in this block.
-    pub(crate) fn take_overdue_page(
+/// The compaction of one block.
+pub(crate) struct Compaction {
+    record_horizon: Timestamp,
+    id_window: Duration,
+    remaining_page_count: usize,
+    remaining_lookup_count: usize,
+}
+
+impl Compaction {
+    pub fn new(record_horizon: Timestamp, id_window: Duration) -> Self {
+        Self {
+            record_horizon,
+            id_window,
+            remaining_page_count: MAX_COMPACTED_PAGE_COUNT,
+            remaining_lookup_count: MAX_COMPACTION_LOOKUP_COUNT,
+        }
+    }
+
+    /// Returns the number and the retained records of the next page. The caller must append those that
+    /// are the newest of their keys, and then call [`IdLog::finish_compacted_page`].
+    pub fn read_next_page<S: LedgerStore + ?Sized>(
         &mut self,
-        record_horizon: Timestamp,
-        id_window: Duration,
-    ) -> Option<u64> {
-        let index = self.closed.iter().position(|generation| {
-            let closed_at =
-                (generation.opened_at).saturating_add(id_window / GENERATION_DURATION_DIVISOR);
-            let due_at = closed_at.saturating_add(id_window);
-            // A two-phase transfer extends a generation by a bounded time, which needs no copy.
-            record_horizon > due_at
-                && generation.retain_until > due_at.saturating_add(MAX_PENDING_TIMEOUT)
-        })?;
-        let pages = &self.closed[index].pages;
+        id_log: &IdLog,
+        store: &mut S,
+    ) -> Result<Option<(u64, PageRecords)>, S::Error> {
+        if self.remaining_page_count == 0 || self.remaining_lookup_count == 0 {
+            return Ok(None);
+        }
+        let Some(Generation { pages, .. }) = id_log.closed.iter().find(|it| self.is_overdue(it))
+        else {
+            return Ok(None);
+        };
         // After a fall of ledger time, an older generation can become due after a newer one.
-        let page_number = if pages.contains(&self.next_compacted_page) {
-            self.next_compacted_page
+        let page_number = if pages.contains(&id_log.next_compacted_page) {
+            id_log.next_compacted_page
         } else {
             pages.start
         };
-        self.next_compacted_page = page_number.saturating_add(1);
-        if self.next_compacted_page >= pages.end {
+        let mut records = store.read_id_page(page_number)?;
+        records.retain(|(_, record)| record.retain_until >= self.record_horizon);
+        self.remaining_page_count -= 1;
+        self.remaining_lookup_count = self.remaining_lookup_count.saturating_sub(records.len());
+        Ok(Some((page_number, records)))
+    }
+
+    fn is_overdue(&self, generation: &Generation) -> bool {
+        self.record_horizon > generation.compute_due_time(self.id_window)
+            && generation.has_far_record(self.id_window)
+    }
+}
+
+impl Generation {
+    /// Returns the last `retain_until` of a transfer that is created as it executes, and not reserved.
+    fn compute_due_time(&self, id_window: Duration) -> Timestamp {
+        let closed_at = (self.opened_at).saturating_add(id_window / GENERATION_DURATION_DIVISOR);
+        closed_at.saturating_add(id_window)
+    }
+
+    /// A two-phase transfer extends a generation by a bounded time, which needs no copy.
+    fn has_far_record(&self, id_window: Duration) -> bool {
+        self.retain_until > (self.compute_due_time(id_window)).saturating_add(MAX_PENDING_TIMEOUT)
+    }
+}
+
+impl IdLog {
+    /// Returns true if a generation has been compacted, or will be.
+    pub(crate) fn needs_compaction(&self, id_window: Duration) -> bool {
+        let mut generations = self.closed.iter().chain([&self.current]);
+        self.next_compacted_page > 0 || generations.any(|it| it.has_far_record(id_window))
+    }
+
+    /// Drops the generation of `page_number` if that is its last page.
+    pub(crate) fn finish_compacted_page(&mut self, page_number: u64) {
+        let next_number = page_number.saturating_add(1);
+        self.next_compacted_page = next_number;
+        let index = (self.closed).partition_point(|it| it.pages.end <= page_number);
+        if (self.closed.get(index)).is_some_and(|it| it.pages.end == next_number) {
             self.closed.remove(index);
             self.closed_digest = None;
         }
-        Some(page_number)
     }
 }

@@ -16,7 +16,7 @@ use super::page::OpenPage;
 use super::{
     GENERATION_DURATION_DIVISOR, Generation, IdLog, MAX_GENERATION_PAGE_COUNT, hash_id_page,
 };
-use crate::Ledger;
+use crate::{Ledger, StoredRecord};
 
 /// They fit in [`MAX_GENERATION_PAGE_COUNT`] pages.
 const MAX_GENERATION_ID_COUNT: u64 = 6_000_000;
@@ -130,9 +130,17 @@ impl IdPreload {
         }
     }
 
-    pub fn find_record(&self, key: &TransferKey) -> Option<TransferRecord> {
+    /// The page number is the first of the record's generation.
+    pub fn find_record(&self, key: &TransferKey) -> Option<StoredRecord> {
         let index = u128::from_be_bytes(key.id.0) as u64 ^ UUID_VARIANT;
-        (index < self.id_count && self.get_key(index) == *key).then(|| self.build_record(index))
+        (index < self.id_count && self.get_key(index) == *key).then(|| {
+            let newer_count = (self.id_count - 1 - index) / self.get_generation_id_count();
+            StoredRecord {
+                page_number: (self.generation_count() - 1 - newer_count)
+                    * MAX_GENERATION_PAGE_COUNT,
+                record: self.build_record(index),
+            }
+        })
     }
 
     /// Returns a generation without pages. Its page numbers do not depend on the other generations.

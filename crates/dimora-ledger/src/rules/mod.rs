@@ -3,12 +3,16 @@
 //! Each module lists the behaviours that its version lacks beside the next one, and migrates its state
 //! to that version. Nothing in the module of a released version may change its results.
 
+mod variant_store;
+mod variants;
 mod version_1;
 mod version_2;
 mod version_3;
 mod version_4;
 
 use dimora_types::{RuleVersion, View};
+pub use variant_store::BlockVariant;
+pub use variants::CertifiedChain;
 pub(crate) use version_1::PartitionDigests;
 
 use crate::ledger::Ledger;
@@ -54,6 +58,11 @@ pub(crate) struct Rules {
     /// See [`crate::EXCESS_PENDING_COUNT`]. Version 4 also adds the state of `version_4.rs`, with the
     /// requests that use it.
     pub allows_excess_pending: bool,
+
+    /// A guard's record is retained as long as the one that it replaces, even if that is void.
+    pub keeps_guard_retention: bool,
+    /// A pending guard counts only while a reservation holds it.
+    pub counts_guard_holders: bool,
 }
 
 const CURRENT: Rules = Rules {
@@ -75,6 +84,8 @@ const CURRENT: Rules = Rules {
     remembers_failed_commands: true,
     times_tallies_by_running_time: true,
     allows_excess_pending: true,
+    keeps_guard_retention: true,
+    counts_guard_holders: true,
 };
 
 impl Rules {

@@ -1,5 +1,9 @@
-//! Rule version 4.
+//! Rule version 4. Its blocks can have several results: see `variants.rs`.
 
 use super::{CURRENT, Rules};
 
-pub(super) const RULES: Rules = CURRENT;
+pub(super) const RULES: Rules = Rules {
+    keeps_guard_retention: false,
+    counts_guard_holders: false,
+    ..CURRENT
+};

@@ -93,7 +93,7 @@ impl Fixture {
         let snapshot = self.ledger.encode_snapshot();
         let restored = Ledger::decode_snapshot(&self.cluster.file, &snapshot).unwrap();
         assert_eq!(restored.state_hash(), self.ledger.state_hash());
-        self.store.prune_records(restored.compute_record_horizon());
+        self.store.prune_records(restored.id_log());
         self.ledger = restored;
     }
 

@@ -92,7 +92,10 @@ fn a_block_that_names_earlier_rules_writes_the_fingerprints_of_the_ledgers_rules
     let transfer = fixture.build_transfer(1, 2, 5);
     fixture.send_transfer(1, &transfer);
     assert!(
-        fixture.store.records[&build_key(1, 1)]
+        fixture
+            .store
+            .get_newest_record(&build_key(1, 1))
+            .unwrap()
             .details
             .fingerprint
             .is_long()

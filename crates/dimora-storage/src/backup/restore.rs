@@ -160,7 +160,7 @@ fn build_directory(
     let previous = options.previous.clone().map(add_retries);
     let previous = previous.map(|disk| PreviousDirectory::open(target.with_disk(disk)));
     let previous = previous.transpose()?;
-    let log = LogReader::open(source.clone(), None)?;
+    let log = Arc::new(LogReader::open(source.clone(), None)?);
     if options.deferred != DeferredWork::None {
         // A resumption takes the blocks after the last gap that a snapshot has left.
         log.split_at_gaps()?;
@@ -241,6 +241,7 @@ fn build_directory(
     }
     let target_log = Arc::new(LogReader::open(target.clone(), None)?);
     let mut executor = Executor::open(target_log, state_source)?;
+    executor.certified_log.log = log.clone();
     if executor.ledger().height() != report.checkpoint_height {
         return Err(VerifyError::WrongCheckpoint(report.checkpoint_height));
     }

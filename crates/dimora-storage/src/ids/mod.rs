@@ -1,8 +1,9 @@
 //! The id index: finds the newest record of a key, which is a payer and an id, in one of the ledger's logs.
 //!
 //! A record is written once, in its page. The index maps a short hash of the key to the page, so
-//! that flushes and merges move 10 or 16 bytes per id. Invariant: for each retained key, an entry with
-//! the key's hash points at the page of its newest record. Other entries cost time only.
+//! that flushes and merges move 10 or 16 bytes per id. Invariant: for each key and each listed
+//! generation, an entry with the key's hash points at the page of its newest record there. Other entries
+//! cost time only.
 //!
 //! The id's own bytes decide which runs hold its entry. A random id is in the hashed runs, whose filters
 //! are in memory. A time-ordered id is in the trees, which are sorted by its time and need no memory.
@@ -32,8 +33,8 @@ mod view;
 use std::sync::Arc;
 
 pub(crate) use checkpoint::{FlushedIds, IdCheckpoint, IdFlush};
-use dimora_ledger::{PageRecords, RecordLocation};
-use dimora_types::{TransferKey, TransferRecord};
+use dimora_ledger::{PageRecords, RecordLocation, StoredRecord};
+use dimora_types::TransferKey;
 use entry::IdHash;
 pub(crate) use entry::encode_id_key;
 pub(crate) use greatest_ids::GreatestIds;
@@ -90,7 +91,7 @@ impl IdIndex {
         &mut self,
         key: &TransferKey,
         key_index: Option<u32>,
-    ) -> Result<Option<TransferRecord>> {
+    ) -> Result<Option<StoredRecord>> {
         let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
         let probe = match key_index {
             Some(index) => self.probed.get_probe(index as usize, memtables.clone()),
@@ -109,7 +110,23 @@ impl IdIndex {
         match probe.result {
             ProbeResult::Absent => Ok(None),
             ProbeResult::Found(index) => Ok(Some(self.probed.get_record(index))),
-            ProbeResult::Unknown => self.search_runs(key, probe.key),
+            ProbeResult::Unknown => self.search_runs(key, probe.key, u64::MAX),
+        }
+    }
+
+    /// Returns the newest record of `key` in the pages before `end_page_number`.
+    pub fn get_earlier_record(
+        &mut self,
+        key: &TransferKey,
+        end_page_number: u64,
+    ) -> Result<Option<StoredRecord>> {
+        let index_key = IndexKey::compute(&self.hasher, key);
+        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
+        let page_numbers = memtables.flat_map(|memtable| memtable.list_pages(index_key));
+        let page_numbers = page_numbers.filter(|number| *number < end_page_number);
+        match search_pages(&mut self.pages, &self.hasher, page_numbers, key)? {
+            None => self.search_runs(key, index_key, end_page_number),
+            found => Ok(found),
         }
     }
 
@@ -117,13 +134,15 @@ impl IdIndex {
         &mut self,
         key: &TransferKey,
         index_key: IndexKey,
-    ) -> Result<Option<TransferRecord>> {
+        end_page_number: u64,
+    ) -> Result<Option<StoredRecord>> {
         if !self.view.may_have_key(key) {
             return Ok(None);
         }
         let search = (self.view).plan_search([(0, index_key)].into_iter(), None);
         let candidates = search.read_candidates()?;
         let page_numbers = candidates.iter().map(|candidate| candidate.page_number);
+        let page_numbers = page_numbers.filter(|number| *number < end_page_number);
         search_pages(&mut self.pages, &self.hasher, page_numbers, key)
     }
 
@@ -148,30 +167,51 @@ impl IdIndex {
             Some((last_key, index_key)) if last_key == key => *index_key,
             _ => IndexKey::compute(&self.hasher, key),
         };
-        self.add_entry(key, index_key, location.page_number);
+        self.add_entry(
+            key,
+            index_key,
+            location.page_number,
+            location.generation_start,
+        );
     }
 
     /// `key.payer` must be a registered bank or `NO_BANK`, since those have dense ids.
     #[inline]
-    fn add_entry(&mut self, key: &TransferKey, index_key: IndexKey, page_number: u64) {
+    fn add_entry(
+        &mut self,
+        key: &TransferKey,
+        index_key: IndexKey,
+        page_number: u64,
+        generation_start: u64,
+    ) {
         self.greatest_ids.include_key(key);
         self.active.record_count += 1;
         if !self
             .active
             .insert(index_key, page_number, MAX_VERSION_COUNT)
         {
-            self.reuse_entry(key, index_key, page_number);
+            self.reuse_entry(key, index_key, page_number, generation_start);
         }
     }
 
-    /// Stores the entry of `key` in place of an older one on which no other key depends.
+    /// Stores the entry of `key` in place of an older one on which no lookup depends. That of an earlier
+    /// generation stays, since that generation may outlive the one from `generation_start`.
     #[cold]
-    fn reuse_entry(&mut self, key: &TransferKey, index_key: IndexKey, page_number: u64) {
+    fn reuse_entry(
+        &mut self,
+        key: &TransferKey,
+        index_key: IndexKey,
+        page_number: u64,
+        generation_start: u64,
+    ) {
         let is_other_key = |other: &TransferKey| {
             other != key && IdHash::compute(&self.hasher, other) == index_key.hash
         };
         // A page that cannot be read keeps its entry, and a later lookup reports the error.
         let unshared = self.active.list_pages(index_key).find(|number| {
+            if *number < generation_start {
+                return !self.pages.has_page(*number);
+            }
             let records = self.pages.read_page(*number);
             records.is_ok_and(|records| !records.iter().any(|(other, _)| is_other_key(other)))
         });
@@ -285,7 +325,7 @@ fn search_pages(
     hasher: &KeyHasher,
     mut page_numbers: impl Iterator<Item = u64>,
     key: &TransferKey,
-) -> Result<Option<TransferRecord>> {
+) -> Result<Option<StoredRecord>> {
     let Some(first_number) = page_numbers.next() else {
         return Ok(None);
     };
@@ -293,12 +333,16 @@ fn search_pages(
     page_numbers.sort_unstable();
     page_numbers.dedup();
     for number in page_numbers.into_iter().rev() {
+        let locate_record = |record| StoredRecord {
+            page_number: number,
+            record,
+        };
         if let Some(record) = pages.find_in_memory(number, key) {
-            return Ok(Some(record));
+            return Ok(Some(locate_record(record)));
         }
         let records = pages.read_page(number)?;
         if let Some((_, record)) = records.iter().rfind(|it| it.0 == *key) {
-            return Ok(Some(*record));
+            return Ok(Some(locate_record(*record)));
         }
         let hash = IdHash::compute(hasher, key);
         let mut hashes = records

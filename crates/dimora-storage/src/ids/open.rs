@@ -79,21 +79,32 @@ impl IdIndex {
             let numbers = file.pages.start.max(first_number)..file.pages.end;
             file.read_pages(numbers, |number, page| {
                 options.check_cancellation()?;
-                index.index_page(number, page, ledger)
+                index.index_page(number, file.pages.start, page, ledger)
             })?;
         }
-        index.index_page(open_number, id_log.open_page(), ledger)?;
+        index.index_page(
+            open_number,
+            id_log.open_generation_start(),
+            id_log.open_page(),
+            ledger,
+        )?;
         Ok(index)
     }
 
-    fn index_page(&mut self, number: u64, page: &[u8], ledger: &Ledger) -> Result<()> {
+    fn index_page(
+        &mut self,
+        number: u64,
+        generation_start: u64,
+        page: &[u8],
+        ledger: &Ledger,
+    ) -> Result<()> {
         let keys = decode_keys(page, ledger).filter(|_| self.active.hashed.can_store_page(number));
         let keys = keys.ok_or_else(|| self.pages.report_damage(number))?;
         let compute_key = |key| IndexKey::compute(&self.hasher, key);
         let index_keys = Vec::from_iter(keys.iter().map(compute_key));
         self.active.prefetch_slots(index_keys.iter().copied());
         for (key, index_key) in keys.iter().zip(index_keys) {
-            self.add_entry(key, index_key, number);
+            self.add_entry(key, index_key, number, generation_start);
         }
         Ok(())
     }

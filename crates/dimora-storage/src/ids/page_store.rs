@@ -170,6 +170,11 @@ impl PageStore {
         find_id_record(self.get_memory_page(number)?, key).ok()?
     }
 
+    /// Returns false if the page has expired, and a checkpoint has dropped it.
+    pub fn has_page(&self, number: u64) -> bool {
+        self.get_memory_page(number).is_some() || PageFile::find_file(&self.files, number).is_some()
+    }
+
     fn get_memory_page(&self, number: u64) -> Option<&[u8]> {
         (self.active.get_page(number)).or_else(|| self.frozen.as_ref()?.get_page(number))
     }

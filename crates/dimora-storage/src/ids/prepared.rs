@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use dimora_ledger::StoredRecord;
 use dimora_types::{TransferKey, TransferRecord};
 use parking_lot::RwLock;
 
@@ -228,7 +229,11 @@ impl ProbedKeys {
     }
 
     /// `index` is that of a [`ProbeResult::Found`].
-    pub(super) fn get_record(&self, index: u32) -> TransferRecord {
-        self.records[index as usize].1
+    pub(super) fn get_record(&self, index: u32) -> StoredRecord {
+        let (page_number, record) = self.records[index as usize];
+        StoredRecord {
+            page_number,
+            record,
+        }
     }
 }

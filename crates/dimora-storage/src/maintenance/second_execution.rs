@@ -61,7 +61,8 @@ impl SecondExecution {
         (self.executor.headers, self.executor.outcomes) = (None, None);
         (self.executor.shared_state().retention).set_pruned_below(first_height);
         let parent = self.executor.last_proposal().map(Arc::as_ref);
-        let (block, _) = fetch_block(self.height() + 1, parent, committee, source)?;
+        let (block, certificate) = fetch_block(self.height() + 1, parent, committee, source)?;
+        self.executor.certified_log.fetched_header = certificate.map(|it| it.header);
         self.executor.execute(&block)?;
         Ok(())
     }

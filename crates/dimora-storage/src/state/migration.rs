@@ -4,6 +4,7 @@
 //! |---|---|
 //! | 1 | it holds the history too, with its runs among those of the id index. A node that prunes could not rebuild that history |
 //! | 2, 3 | its id index has no shards, and the permanent log, which is empty before rule version 4, has none at all |
+//! | 4 | its id index may lack a key's record in an older generation, if the key was written over 8 times in a short time |
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use super::history_chunk::AccountTail;
 use super::id_logs::PerLog;
 use crate::directory::{DataDirectory, read_either_copy};
 use crate::error::{Result, tolerate_damage};
+use crate::ids::IdCheckpoint;
 use crate::index::RunDescriptor;
 use crate::layout::{CHECKPOINT_NAME, HISTORY_NAME, HISTORY_RUN_NAMES, get_run_names};
 use crate::record::{FILE_HEADER_BYTES, RecordKind};
@@ -97,6 +99,12 @@ pub(super) fn read_checkpoint_or_copy(directory: &DataDirectory) -> Result<Check
             ..=3 => file
                 .read_value::<CheckpointVersion2>(FILE_HEADER_BYTES, RecordKind::Value)
                 .map(Checkpoint::from),
+            4 => {
+                let mut checkpoint: Checkpoint =
+                    file.read_value(FILE_HEADER_BYTES, RecordKind::Value)?;
+                checkpoint.ids.window = IdCheckpoint::default();
+                Ok(checkpoint)
+            }
             _ => file.read_value(FILE_HEADER_BYTES, RecordKind::Value),
         }
     })

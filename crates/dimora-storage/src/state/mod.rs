@@ -1,5 +1,6 @@
 //! What execution derives from the log: the ledger, its two logs of records, account history and evidence.
 
+mod certified_log;
 mod checkpoint;
 mod damage_registry;
 mod entry_resolver;
@@ -23,9 +24,11 @@ mod stored;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+pub(crate) use certified_log::CertifiedLog;
 pub(crate) use checkpoint::{Checkpoint, CheckpointJob};
 use dimora_ledger::{
-    BlockResults, Deferred, ExecuteError, Ledger, LedgerStore, PageRecords, RecordLocation,
+    BlockResults, CertifiedChain, Deferred, ExecuteError, Ledger, LedgerStore, PageRecords,
+    RecordLocation, StoredRecord,
 };
 use dimora_types::{
     Block, Digest, Evidence, LedgerEvent, SignedProposal, TimeFalls, TransferKey, TransferRecord,
@@ -123,6 +126,7 @@ impl State {
     pub fn apply_block(
         &mut self,
         preparation: &mut Preparation,
+        chain: &mut dyn CertifiedChain<StorageError>,
         record_result: impl FnOnce(&Block, &ExecutedBlock, Vec<(u32, LedgerEvent)>) + Send + 'static,
     ) -> Result<Deferred<ExecutedBlock>> {
         let Preparation {
@@ -155,7 +159,17 @@ impl State {
             ids: &mut self.ids,
             shared: &self.shared,
         };
-        let result = (self.ledger).apply_block(&mut access, block, prepared, finish);
+        let ledger = &mut self.ledger;
+        let result =
+            (ledger.find_variant(&mut access, block, chain)).and_then(|variant| match variant {
+                None => ledger.apply_block(&mut access, block, prepared, finish),
+                Some(variant) => ledger.apply_block(
+                    &mut variant.wrap_store(&mut access),
+                    block,
+                    prepared,
+                    finish,
+                ),
+            });
         let executed = result.map_err(|error| match error {
             ExecuteError::Store(error) => error,
             ExecuteError::WrongHeight { actual, expected } => StorageError::NonConsecutiveBlock {
@@ -226,8 +240,16 @@ impl LedgerStore for StateAccess<'_> {
         &mut self,
         key: &TransferKey,
         key_index: Option<u32>,
-    ) -> Result<Option<TransferRecord>> {
+    ) -> Result<Option<StoredRecord>> {
         self.ids.window.get_record(key, key_index)
+    }
+
+    fn get_earlier_record(
+        &mut self,
+        key: &TransferKey,
+        end_page_number: u64,
+    ) -> Result<Option<StoredRecord>> {
+        self.ids.window.get_earlier_record(key, end_page_number)
     }
 
     #[inline]
@@ -240,7 +262,8 @@ impl LedgerStore for StateAccess<'_> {
         key: &TransferKey,
         key_index: Option<u32>,
     ) -> Result<Option<TransferRecord>> {
-        self.ids.permanent.get_record(key, key_index)
+        let stored = self.ids.permanent.get_record(key, key_index)?;
+        Ok(stored.map(|stored| stored.record))
     }
 
     fn put_permanent_record(

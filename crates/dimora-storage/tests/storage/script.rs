@@ -118,17 +118,7 @@ impl Script {
             }
             let block = cluster.build_block(steps.last().map(|step| &*step.block), time, requests);
             let outcomes = ledger.execute_block(&mut model, &block).unwrap();
-            let leaves = block.requests().zip(&outcomes);
-            let leaves = leaves
-                .map(|(request, outcome)| hash_outcome(&request.digest(), NodeId(0), outcome));
-            let header = BlockHeader {
-                height,
-                time,
-                chain_hash: block.proposal.digest(),
-                state_hash: ledger.state_hash(),
-                outcome_root: MerkleTree::build(leaves.collect()).root(),
-            };
-            let certificate = certify_header(&cluster, header);
+            let certificate = certify_result(&cluster, &ledger, &block, &outcomes);
             steps.push(Step {
                 block: Arc::new(block),
                 outcomes,
@@ -195,6 +185,7 @@ impl Script {
                 .collect(),
             journal_records: vec![encode(&height)],
             replaces_journal: height.is_multiple_of(5),
+            ..GroupCommit::default()
         }
     }
 
@@ -405,8 +396,28 @@ pub fn sign_as_node<T: Signable>(cluster: &TestCluster, node: NodeId, content: T
         content,
         node,
         &derive_test_key(Submitter::Node(node)),
-        cluster.file.cluster_id(),
+        cluster.file.era_id(),
     )
+}
+
+/// `ledger` has just executed `block`, with `outcomes`.
+pub fn certify_result(
+    cluster: &TestCluster,
+    ledger: &Ledger,
+    block: &Block,
+    outcomes: &[Outcome],
+) -> Arc<BlockCertificate> {
+    let leaves = block.requests().zip(outcomes);
+    let leaves =
+        leaves.map(|(request, outcome)| hash_outcome(&request.digest(), NodeId(0), outcome));
+    let header = BlockHeader {
+        height: block.height(),
+        time: ledger.time(),
+        chain_hash: block.proposal.digest(),
+        state_hash: ledger.state_hash(),
+        outcome_root: MerkleTree::build(leaves.collect()).root(),
+    };
+    certify_header(cluster, header)
 }
 
 pub fn certify_header(cluster: &TestCluster, header: BlockHeader) -> Arc<BlockCertificate> {

@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use dimora_ledger::testing::IdPreload;
-use dimora_ledger::{BlockPostings, Ledger, LedgerStore, MemoryPages, PageRecords, RecordLocation};
+use dimora_ledger::{
+    BlockPostings, Ledger, LedgerStore, MemoryPages, PageRecords, RecordLocation, StoredRecord,
+};
 use dimora_storage::{FileDisk, Reader, Store, StoreOptions};
 use dimora_types::{Block, Digest, Evidence, Height, TransferKey, TransferRecord, View};
 use rayon::prelude::*;
@@ -27,7 +29,7 @@ const READ_AHEAD_COUNT: usize = 64;
 #[derive(Default)]
 struct ReplayStore {
     preload: Option<IdPreload>,
-    records: foldhash::HashMap<TransferKey, TransferRecord>,
+    records: foldhash::HashMap<TransferKey, StoredRecord>,
     permanent_records: foldhash::HashMap<TransferKey, TransferRecord>,
     pages: MemoryPages,
     accounts: Vec<Account>,
@@ -41,9 +43,18 @@ impl LedgerStore for ReplayStore {
         &mut self,
         key: &TransferKey,
         _: Option<u32>,
-    ) -> Result<Option<TransferRecord>, Infallible> {
+    ) -> Result<Option<StoredRecord>, Infallible> {
         let record = self.records.get(key).copied();
         Ok(record.or_else(|| self.preload?.find_record(key)))
+    }
+
+    /// Under the current rules, a key's earlier records expire no later than its newest.
+    fn get_earlier_record(
+        &mut self,
+        _: &TransferKey,
+        _: u64,
+    ) -> Result<Option<StoredRecord>, Infallible> {
+        Ok(None)
     }
 
     fn put_record(
@@ -53,7 +64,14 @@ impl LedgerStore for ReplayStore {
         location: RecordLocation<'_>,
     ) {
         self.pages.append_record(location);
-        self.records.insert(key, record);
+        let page_number = location.page_number;
+        self.records.insert(
+            key,
+            StoredRecord {
+                page_number,
+                record,
+            },
+        );
     }
 
     fn get_permanent_record(

@@ -64,7 +64,7 @@ fn a_resend_is_compared_by_the_fingerprint_of_its_record() {
                 ..first
             }
         );
-        let record = fixture.store.records[&build_key(1, id)];
+        let record = fixture.store.get_newest_record(&build_key(1, id)).unwrap();
         assert_eq!(
             record.details.fingerprint.as_bytes().len(),
             fingerprint_length

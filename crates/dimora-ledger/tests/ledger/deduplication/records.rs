@@ -71,7 +71,11 @@ fn a_request_of_an_earlier_program_gets_the_outcomes_and_records_that_it_decodes
     let request = Arc::new(SignedRequest::from_parts(body.into(), call.signature()).unwrap());
     assert_eq!(execute_for_flags(&mut fixture, &request), [FIRST]);
     assert_eq!(execute_for_flags(&mut fixture, &request), [DUPLICATE]);
-    let details = fixture.store.records[&build_key(1, 1)].details;
+    let details = fixture
+        .store
+        .get_newest_record(&build_key(1, 1))
+        .unwrap()
+        .details;
     assert_eq!(details, PaymentDetails::new(&transfer, RuleVersion::V3));
 }
 

@@ -255,14 +255,15 @@ fn the_end_of_a_reservation_needs_no_stored_record_and_keeps_its_fingerprint_and
             false => (fixture.cluster).sign_request(Submitter::Bank(BankId(1)), &operation),
         });
         let key = build_key(1, 1);
-        let first_record = fixture.store.records[&key];
+        let first_record = fixture.store.get_newest_record(&key).unwrap();
         let later_copy = Transfer {
             created_at: fixture.time.saturating_add(Duration::from_secs(5 * 3600)),
             ..transfer
         };
         assert_eq!(fixture.send_transfer(1, &later_copy).status, Pending);
         fixture.restart();
-        let extended = fixture.store.records.remove(&key).unwrap();
+        let extended = fixture.store.get_newest_record(&key).unwrap();
+        fixture.store.records.remove(&key);
         assert!(extended.retain_until > first_record.retain_until);
 
         let acceptance = Resolution {
@@ -276,6 +277,6 @@ fn the_end_of_a_reservation_needs_no_stored_record_and_keeps_its_fingerprint_and
             height: fixture.ledger.height(),
             ..extended
         };
-        assert_eq!(fixture.store.records[&key], expected);
+        assert_eq!(fixture.store.get_newest_record(&key).unwrap(), expected);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dimora_types::{BlockCertificate, Height};
+use dimora_types::{BlockCertificate, BlockHeader, Height};
 
 use super::LogReader;
 use crate::commit::has_group_commit;
@@ -10,7 +10,22 @@ use crate::error::{Result, tolerate_damage};
 use crate::layout::SEGMENT_NAMES;
 use crate::record::{RecordFile, RecordKind};
 
+/// The core delivers fewer blocks ahead of their execution.
+const MAX_SUPPLIED_HEADER_COUNT: usize = 4096;
+
 impl LogReader {
+    pub fn add_supplied_header(&self, header: BlockHeader) {
+        let headers = &mut self.state.lock().supplied_headers;
+        headers.insert(header.height, header);
+        if headers.len() > MAX_SUPPLIED_HEADER_COUNT {
+            headers.pop_first();
+        }
+    }
+
+    pub fn get_supplied_header(&self, height: Height) -> Option<BlockHeader> {
+        self.state.lock().supplied_headers.get(&height).copied()
+    }
+
     pub fn add_unwritten_certificate(&self, certificate: Arc<BlockCertificate>) {
         self.state
             .lock()

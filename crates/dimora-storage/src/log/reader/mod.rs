@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use dimora_types::{Block, BlockCertificate, Height, SignedProposal};
+use dimora_types::{Block, BlockCertificate, BlockHeader, Height, SignedProposal};
 use parking_lot::Mutex;
 
 use super::archive_list::ArchiveList;
@@ -53,6 +53,8 @@ struct LogState {
     pinned_files: BTreeMap<String, RecordFile>,
     /// Certificates that wait for the next write to the log.
     unwritten_certificates: BTreeMap<Height, Arc<BlockCertificate>>,
+    /// The latest of `GroupCommit::supplied_headers`.
+    supplied_headers: BTreeMap<Height, BlockHeader>,
 }
 
 struct OpenSegment {

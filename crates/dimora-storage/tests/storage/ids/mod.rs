@@ -1,5 +1,6 @@
 //! The logs and indexes of transfer ids.
 
+mod differential;
 mod id_window;
 mod index_model;
 mod index_rebuild;
