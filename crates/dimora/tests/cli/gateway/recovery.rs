@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read as _, Write as _};
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -26,6 +27,7 @@ fn request_health(gateway: &Gateway, token: &str) -> Option<TcpStream> {
     let mut stream = TcpStream::connect(gateway.url.strip_prefix("http://").unwrap()).unwrap();
     let request =
         format!("GET /health HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n");
+    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     stream.write_all(request.as_bytes()).ok()?;
     stream.read_exact(&mut [0]).ok().map(|()| stream)
 }
@@ -58,7 +60,7 @@ fn callers_without_a_token_evict_only_each_other() {
     let gateway = start_with_file_limit(&fixture);
     let mut first = request_health(&gateway, &gateway.token).unwrap();
     let open_connection = |_| request_health(&gateway, "wrong").unwrap();
-    let _connections: Vec<_> = (0..FILE_LIMIT * 3 / 4).map(open_connection).collect();
+    let _connections: Vec<_> = (0..FILE_LIMIT).map(open_connection).collect();
     let body = json!({"id": "A-1", "payee": "bank-2", "amount": "1", "currency": "EUR"});
     gateway.post_json("/v1/transfers", &body, 200);
 
