@@ -75,7 +75,7 @@ def replay_stream(history: History) -> Iterator[Violation]:
     for row in history.outcomes:
         while reports and reports[0]["height"] < row.height:
             yield from check_positions(reports.popleft(), model)
-        if row.kind == "transfer":
+        if row.kind in ("transfer", "notice"):
             chain_index = chain_indices.get((row.payer, row.id), 0)
             yield from check_transfer(row, model, failed_amounts[chain_index])
             model.apply_transfer(row)

@@ -20,7 +20,7 @@ def list_entry_rows(outcomes: list[Outcome]) -> Iterator[tuple[str, Outcome]]:
             reservations.add((row.payer, row.id))
             yield "reservation", row
         elif row.status == "settled":
-            yield "transfer" if row.amount else "notice", row
+            yield row.kind, row
         elif (row.payer, row.id) in reservations:
             yield "release", row
 

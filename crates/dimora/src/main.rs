@@ -20,6 +20,7 @@ mod pkcs11;
 mod receipt;
 mod resume;
 mod retention;
+mod scratch;
 mod signals;
 mod statement;
 mod status;

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClusterOptions;
 use crate::output::Output;
+use crate::scratch::ScratchDirectory;
 
 /// Replay a data directory and check signatures, the hash chain, certificates, conservation of
 /// money and unique ids
@@ -39,9 +40,10 @@ pub struct Command {
 impl Command {
     pub fn run(self, output: Output) -> CommandResult {
         dimora_node::raise_open_file_limit();
+        let scratch = ScratchDirectory::create(self.scratch_dir.as_deref())?;
         let options = VerifyOptions {
             archive: self.archive.as_deref().map(open_source).transpose()?,
-            scratch_directory: self.scratch_dir,
+            scratch_directory: Some(scratch.path().to_owned()),
             ..VerifyOptions::default()
         };
         let (cluster, source) = (self.cluster.load()?, open_source(&self.data_dir)?);

@@ -1,5 +1,6 @@
 //! Checks an extract against a block certificate. Nothing of it can be read before that.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use borsh::BorshDeserialize;
@@ -13,6 +14,7 @@ use crate::books::Books;
 use crate::calendar::{Calendar, hash_positions};
 use crate::ledger::Ledger;
 use crate::positions::Positions;
+use crate::registry::CommandRecord;
 use crate::seal::Sealer;
 use crate::snapshot::{SnapshotError, build_format_error};
 use crate::state_hash::{PartDigests, StateParts};
@@ -41,6 +43,15 @@ pub struct CommandSummary {
     pub time: Option<Timestamp>,
     /// Set if the command has started an era whose record has sealed commands.
     pub sealing_key: Option<SealingKey>,
+}
+
+impl CommandSummary {
+    /// Returns true if a lower sequence number is still unused. An extract then has only the command's
+    /// block: `digest` is zero, and `error` names the number that is next now.
+    pub fn is_early(&self) -> bool {
+        self.digest == Digest::default()
+            && matches!(self.error, Some(AdminError::EarlySequence { .. }))
+    }
 }
 
 pub struct CertifiedExtract {
@@ -144,20 +155,35 @@ impl CertifiedExtract {
         self.closed_day == day.filter(|day| self.header.calendar.closes.contains_key(day))
     }
 
-    /// Returns each command before the next sequence number, in order.
+    /// Returns each command that has used up a sequence number, in order.
     pub fn list_commands(&self) -> impl Iterator<Item = CommandSummary> {
-        let records = (1..).zip(&self.header.registry.commands);
-        records.map(|(sequence, record)| {
-            let block = self.header.command_blocks.get(&sequence);
+        let (registry, blocks) = (&self.header.registry, &self.header.command_blocks);
+        let expected = registry.next_sequence();
+        let early_records = blocks.range(expected..).map(move |(&actual, _)| {
+            let result = Err(AdminError::EarlySequence { actual, expected });
+            let digest = Digest::default();
+            (actual, CommandRecord { digest, result })
+        });
+        let records = (1..).zip(registry.commands.iter().cloned());
+        records.chain(early_records).map(|(sequence, record)| {
+            let block = blocks.get(&sequence);
             CommandSummary {
                 sequence,
                 digest: record.digest,
                 error: record.result.clone().err(),
-                height: block.map(|it| it.height).or(record.result.clone().ok()),
+                height: block.map(|it| it.height).or(record.result.ok()),
                 time: block.map(|it| it.time),
                 sealing_key: block.and_then(|it| it.sealing_key),
             }
         })
+    }
+}
+
+impl Ledger {
+    /// Returns the digest and the error of each command for which [`CommandSummary::is_early`] holds.
+    pub fn list_early_commands(&self) -> BTreeMap<u64, (Digest, Option<AdminError>)> {
+        let records = self.guards.early_commands.iter();
+        (records.map(|(sequence, it)| (*sequence, (it.digest, it.result.clone().err())))).collect()
     }
 }
 

@@ -48,6 +48,8 @@ pub struct DecidedTransfer {
     pub is_reservation_end: bool,
     /// The id of the transfer that this one returns.
     pub return_of: Option<TransferId>,
+    /// True if this is no payment, but a recall of `return_of` or its answer.
+    pub is_notice: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -153,6 +155,7 @@ fn list_decided_transfers(executed: &ExecutedRequest) -> impl Iterator<Item = De
             payee: transfer.payee,
             money: Money { amount, currency },
             status: status.into(),
+            is_notice: transfer.is_notice(),
             reference: transfer.reference,
             is_reservation_end: false,
             return_of: transfer.return_of.map(|it| it.original_id),
@@ -179,6 +182,7 @@ fn convert_event(event: LedgerEvent, request: Option<&SignedRequest>) -> Option<
             reference,
             is_reservation_end: true,
             return_of: None,
+            is_notice: false,
         }),
         LedgerEvent::EraCommand {
             command,

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use dimora_types::{ClusterFile, Digest, PublicKey, SealingKey, SignedCommand};
+use dimora_types::{AdminAction, ClusterFile, Digest, PublicKey, SealingKey, SignedCommand};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::cut_off::format_next_close;
 use super::describe_action;
 use super::review::Review;
 use crate::files::read_text_file;
@@ -102,19 +103,27 @@ impl CommandFile {
         let signers = command.find_signers(cluster.era_id(), directory.operators());
         let threshold = directory.operators().threshold;
         let review = Review::build(&command.action, self.sealing_key.as_ref(), directory);
+        let next_close = match &command.action {
+            AdminAction::SetCutOff(cut_off) if cut_off.is_valid() => {
+                Some(format_next_close(cut_off))
+            }
+            _ => None,
+        };
         let report = json!({
             "sequence": sequence,
             "action": command.action,
             "description": description,
             "review": review,
+            "next_close": next_close,
             "digest": digest,
             "signers": signers,
             "threshold": threshold,
         });
         let text = format!(
-            "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\n{}Digest      {digest}\n{}",
+            "Cluster     {} ({cluster_id})\nCommand {sequence:<3} {description}\n{}{}Digest      {digest}\n{}",
             cluster.spec().name,
             review.as_ref().map(Review::format_text).unwrap_or_default(),
+            next_close.map_or(String::new(), |time| format!("Next close  {time}\n")),
             format_signers(&signers, threshold),
         );
         output.print(&report, text)

@@ -101,7 +101,10 @@ fn format_action(action: &AdminAction, format_bank: impl Fn(&BankId) -> String) 
             )
         }
         AdminAction::SuspendBank { bank } => format!("suspend {}", format_bank(bank)),
-        AdminAction::ResumeBank { bank } => format!("resume {}", format_bank(bank)),
+        AdminAction::ResumeBank { bank } => format!(
+            "resume {}, and end any suspension of its debits",
+            format_bank(bank)
+        ),
         AdminAction::AddBankKey { bank, public_key } => {
             format!("give {} the second key {public_key}", format_bank(bank))
         }

@@ -1,7 +1,7 @@
 //! `dimora ledger commands`: the administration log.
 //!
 //! The certified state lists each command's digest and result, so none can be omitted or altered.
-//! The content comes from the command's block, or else from the cluster file.
+//! For one that came too early it lists only the block. The content comes from the command's block, or else from the cluster file.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use dimora_types::{
     AdminAction, AdminError, BankId, ClusterFile, Currency, Digest, Height, PublicKey,
     SignedCommand,
 };
-use futures::{StreamExt as _, TryStreamExt as _, stream};
+use futures::future::try_join_all;
 use serde::Serialize;
 
 use super::format::{FormatOptions, ListItem, ListPrinter, format_csv_row};
@@ -76,7 +76,7 @@ impl CommandsOptions {
             .bank
             .map(|alias| source.find_bank(&alias))
             .transpose()?;
-        let period = self.period.compute_period(&source);
+        let period = self.period.compute_period(&source).await?;
         let era_commands = list_era_commands(&source);
         let read_row = async |mut summary: CommandSummary| {
             if let (None, Some(height)) = (summary.time, summary.height) {
@@ -84,6 +84,9 @@ impl CommandsOptions {
             }
             if (summary.height).is_some_and(|height| !period.may_contain(height, summary.time)) {
                 return Ok(None);
+            }
+            if summary.is_early() {
+                source.complete_early_command(&mut summary).await?;
             }
             let command = read_command(&source, &era_commands, &summary).await?;
             let row = CommandRow::build(summary, command.as_ref(), bank, &source);
@@ -96,13 +99,12 @@ impl CommandsOptions {
             self.sequence
                 .is_none_or(|sequence| sequence == summary.sequence)
         });
-        let mut rows = stream::iter(summaries)
-            .map(&read_row)
-            .buffered(CONCURRENT_QUERY_COUNT);
         let mut printer =
             ListPrinter::new::<CommandRow>(format, source.extract.certificate().header.height);
-        while let Some(row) = rows.try_next().await? {
-            row.map_or(Ok(()), |row| printer.print_item(&row))?;
+        // No query is in flight while a slow reader blocks standard output, since it would time out.
+        for group in Vec::from_iter(summaries).chunks(CONCURRENT_QUERY_COUNT) {
+            let rows = try_join_all(group.iter().cloned().map(&read_row)).await?;
+            (rows.iter().flatten()).try_for_each(|row| printer.print_item(row))?;
         }
         printer.finish_list::<CommandRow>()
     }

@@ -4,7 +4,7 @@
 //! does not show that the history holds no other transfer with its id.
 
 use anyhow::{Result, ensure};
-use dimora_types::{AccountEntry, BankId, TransferId, TransferRecord, TransferStatus};
+use dimora_types::{AccountEntry, Amount, BankId, TransferId, TransferRecord, TransferStatus};
 
 use super::entries::{AccountRange, EntryMerger};
 use super::source::EntryScope;
@@ -58,9 +58,11 @@ impl Search {
     async fn list_recorded_rows(&mut self, id: TransferId) -> Result<Vec<TransferRow>> {
         let mut rows = Vec::new();
         for (payer, record) in self.source.find_records(id).await? {
-            if self
-                .bank
-                .is_some_and(|bank| bank != payer && bank != record.details.payee)
+            // The ledger settles an amount of zero only as a notice.
+            let is_notice =
+                (record.details.amount, record.status) == (Amount::ZERO, TransferStatus::Settled);
+            if is_notice
+                || (self.bank).is_some_and(|bank| bank != payer && bank != record.details.payee)
             {
                 continue;
             }

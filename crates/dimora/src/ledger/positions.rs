@@ -3,16 +3,15 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use dimora_gateway::export::escape_formula;
-use dimora_ledger::Calendar;
 use dimora_storage::CopyScope;
 use dimora_types::{Currency, Day};
 
 use super::figures::Figures;
 use super::format::{Format, FormatOptions, format_csv_row};
-use super::period::{format_day, parse_day};
+use super::period::{explain_missing_close, format_day, parse_day};
 use super::report::PositionsReport;
 use super::source::SourceOptions;
-use crate::output::{Output, format_time, print_line, print_text};
+use crate::output::{Output, print_line, print_text};
 
 /// The columns of the text form, with which the CSV form starts.
 const COLUMNS: [&str; 10] = [
@@ -58,29 +57,6 @@ impl PositionsOptions {
             Format::Text => print_line(format_positions(&report)),
             Format::Json => print_line(serde_json::to_string(&report)?),
             Format::Csv => print_text(format_csv(&report)),
-        }
-    }
-}
-
-fn explain_missing_close(day: Day, calendar: Option<&Calendar>) -> String {
-    let Some(calendar) = calendar else {
-        return "this ledger is from before rule version 4, and has no business days".to_owned();
-    };
-    if day >= calendar.open_day {
-        return format!(
-            "the day {} is open until {}; omit --day for its positions so far",
-            format_day(calendar.open_day),
-            format_time(calendar.next_cut_off_time)
-        );
-    }
-    match calendar.closes.range(..day).next_back() {
-        Some((earlier_day, _)) => format!(
-            "the ledger had no block on that day, and the previous close is that of {}",
-            format_day(*earlier_day)
-        ),
-        None => {
-            let first_day = calendar.closes.keys().next().unwrap_or(&calendar.open_day);
-            format!("the first business day is {}", format_day(*first_day))
         }
     }
 }

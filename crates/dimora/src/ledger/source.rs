@@ -1,22 +1,24 @@
 //! Where the `ledger` commands read: the running nodes, or a data directory or a backup.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use dimora_client::{Client, ClientError, NodeFailure};
-use dimora_ledger::{CertifiedExtract, read_extract_height};
+use dimora_client::{Client, ClientError, NodeFailure, StreamPosition};
+use dimora_ledger::{CertifiedExtract, CommandSummary, read_extract_height};
 use dimora_storage::{CopyScope, HistoryPage, LedgerCopy, VerifyError, VerifyOptions};
 use dimora_types::{
-    AccountEntry, BankId, ClusterFile, Day, Digest, Direction, Height, HistoryRange, Outcome,
-    Query, Refusal, SEARCHED_PAYER_COUNT, SignedCommand, Submitter, TimeFalls, Timestamp,
-    TransferId, TransferKey, TransferRecord,
+    AccountEntry, AdminError, BankId, ClusterFile, Day, DecidedOutcome, Digest, Direction, Height,
+    HistoryRange, Outcome, Query, Refusal, SEARCHED_PAYER_COUNT, SignedCommand, Submitter,
+    TimeFalls, Timestamp, TransferId, TransferKey, TransferRecord,
 };
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 
 use crate::options::{ClientOptions, ClusterOptions, parse_duration};
 use crate::output::print_diagnostic;
+use crate::scratch::ScratchDirectory;
 use crate::verify_ledger::{build_failure, create_progress_bar, open_source};
 
 /// The queries in flight, which stay below a node's limit for one connection.
@@ -56,7 +58,10 @@ pub struct LedgerSource {
     pub cluster: ClusterFile,
     pub extract: CertifiedExtract,
     pub time_falls: TimeFalls,
+    /// The digest and the error of each early command, if the source is a directory.
+    early_commands: BTreeMap<u64, (Digest, Option<AdminError>)>,
     backend: Backend,
+    _scratch: Option<ScratchDirectory>,
 }
 
 /// The entries of a range that are read. A credit costs a random read of its payer's request, while an
@@ -105,7 +110,9 @@ impl SourceOptions {
             extract: fetch_extract(&client, day, time_falls.height()).await?,
             time_falls: time_falls.value,
             cluster: ClusterFile::clone(&client.cluster()),
+            early_commands: BTreeMap::new(),
             backend: Backend::Nodes(client),
+            _scratch: None,
         })
     }
 
@@ -117,9 +124,10 @@ impl SourceOptions {
     ) -> Result<LedgerSource> {
         dimora_node::raise_open_file_limit();
         let cluster = self.cluster.load()?;
+        let scratch = ScratchDirectory::create(self.scratch_dir.as_deref())?;
         let options = VerifyOptions {
             archive: self.archive.as_deref().map(open_source).transpose()?,
-            scratch_directory: self.scratch_dir.clone(),
+            scratch_directory: Some(scratch.path().to_owned()),
             ..VerifyOptions::default()
         };
         let progress = create_progress_bar("blocks executed")?;
@@ -151,8 +159,10 @@ impl SourceOptions {
         Ok(LedgerSource {
             extract: CertifiedExtract::verify(builder.into_bytes(), certificate, &cluster)?,
             time_falls: executor.ledger().time_falls(),
+            early_commands: executor.ledger().list_early_commands(),
             cluster,
             backend: Backend::Directory(copy.into()),
+            _scratch: Some(scratch),
         })
     }
 }
@@ -232,6 +242,32 @@ impl LedgerSource {
             )?),
             Backend::Directory(copy) => Ok(copy.reader.read_command(height, &digest)?),
         }
+    }
+
+    /// Sets the digest and the error of an early command, unless its block is pruned.
+    pub async fn complete_early_command(&self, summary: &mut CommandSummary) -> Result<()> {
+        let found = match (&self.backend, summary.height) {
+            (Backend::Directory(_), _) => self.early_commands.get(&summary.sequence).cloned(),
+            (Backend::Nodes(client), Some(height)) => {
+                let groups = client.stream_outcomes(StreamPosition::at_height(height), height);
+                let blocks: Option<Vec<_>> = tolerate_pruning(groups.try_concat().await)?;
+                let mut outcomes = blocks.into_iter().flatten().flat_map(|it| it.outcomes);
+                outcomes.find_map(|outcome| match outcome {
+                    DecidedOutcome::Command {
+                        sequence,
+                        digest,
+                        error,
+                        ..
+                    } if sequence == summary.sequence => Some((digest, error.map(|it| *it))),
+                    _ => None,
+                })
+            }
+            (Backend::Nodes(_), None) => None,
+        };
+        if let Some(found) = found {
+            (summary.digest, summary.error) = found;
+        }
+        Ok(())
     }
 
     /// Returns `None` if there is no valid certificate of the block.

@@ -27,7 +27,7 @@ pub struct TransferRow {
 }
 
 impl TransferRow {
-    /// Returns `None` for a funding or a withdrawal. `bank` owns the entry.
+    /// Returns `None` for a funding, a withdrawal or a notice. `bank` owns the entry.
     pub fn from_entry(bank: BankId, entry: &AccountEntry, directory: &Directory) -> Option<Self> {
         let (payer, payee) = match entry.direction {
             Direction::Debit => (bank, entry.counterparty?),
@@ -52,14 +52,14 @@ impl TransferRow {
         })
     }
 
-    /// Returns `None` for a transfer that was rejected at its submission, which has no entry either.
+    /// Returns `None` for a notice, and for a transfer that was rejected at its submission, which has no entry.
     pub fn from_outcome(
         block: &BlockSummary,
         transfer: &DecidedTransfer,
         directory: &Directory,
     ) -> Option<Self> {
         let is_rejected = matches!(transfer.status, TransferStatus::Rejected(_));
-        (!is_rejected || transfer.is_reservation_end).then(|| Self {
+        (!transfer.is_notice && (!is_rejected || transfer.is_reservation_end)).then(|| Self {
             height: block.height,
             time: Some(format_time(block.time)),
             id: transfer.key.id,

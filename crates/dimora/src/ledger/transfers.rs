@@ -63,7 +63,7 @@ impl TransfersOptions {
                 .bank
                 .map(|alias| source.find_bank(&alias))
                 .transpose()?,
-            period: self.period.compute_period(&source),
+            period: self.period.compute_period(&source).await?,
             limit: self.limit,
             id,
             source,

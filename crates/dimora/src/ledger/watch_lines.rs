@@ -70,20 +70,8 @@ struct Line<'a> {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum LineContent<'a> {
-    Transfer {
-        id: TransferId,
-        payer: Option<&'a str>,
-        payer_id: BankId,
-        payee: Option<&'a str>,
-        payee_id: BankId,
-        amount: String,
-        currency: Currency,
-        status: &'static str,
-        reason: Option<&'static str>,
-        reference: &'a str,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        return_of: Option<TransferId>,
-    },
+    Transfer(TransferLine<'a>),
+    Notice(TransferLine<'a>),
     Command {
         sequence: u64,
         action: &'static str,
@@ -103,6 +91,22 @@ enum LineContent<'a> {
     Close {
         day: String,
     },
+}
+
+#[derive(Serialize)]
+struct TransferLine<'a> {
+    id: TransferId,
+    payer: Option<&'a str>,
+    payer_id: BankId,
+    payee: Option<&'a str>,
+    payee_id: BankId,
+    amount: String,
+    currency: Currency,
+    status: &'static str,
+    reason: Option<&'static str>,
+    reference: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    return_of: Option<TransferId>,
 }
 
 #[derive(Serialize)]
@@ -154,21 +158,27 @@ fn list_contents<'a>(
         DecidedOutcome::DayClose(day) => LineContent::Close {
             day: format_day(*day),
         },
-        DecidedOutcome::Transfer(transfer) => LineContent::Transfer {
-            id: transfer.key.id,
-            payer: get_name(directory, transfer.key.payer),
-            payer_id: transfer.key.payer,
-            payee: get_name(directory, transfer.payee).filter(|_| {
-                transfer.status != TransferStatus::Rejected(RejectReason::UnknownPayee)
-            }),
-            payee_id: transfer.payee,
-            amount: transfer.money.amount.format(transfer.money.currency),
-            currency: transfer.money.currency,
-            status: transfer.status.as_str(),
-            reason: transfer.status.reason(),
-            reference: transfer.reference.as_str(),
-            return_of: transfer.return_of,
-        },
+        DecidedOutcome::Transfer(transfer) => {
+            let line = TransferLine {
+                id: transfer.key.id,
+                payer: get_name(directory, transfer.key.payer),
+                payer_id: transfer.key.payer,
+                payee: get_name(directory, transfer.payee).filter(|_| {
+                    transfer.status != TransferStatus::Rejected(RejectReason::UnknownPayee)
+                }),
+                payee_id: transfer.payee,
+                amount: transfer.money.amount.format(transfer.money.currency),
+                currency: transfer.money.currency,
+                status: transfer.status.as_str(),
+                reason: transfer.status.reason(),
+                reference: transfer.reference.as_str(),
+                return_of: transfer.return_of,
+            };
+            match transfer.is_notice {
+                true => LineContent::Notice(line),
+                false => LineContent::Transfer(line),
+            }
+        }
         DecidedOutcome::Command {
             sequence,
             digest,

@@ -27,7 +27,9 @@ fn request_health(gateway: &Gateway, token: &str) -> Option<TcpStream> {
     let mut stream = TcpStream::connect(gateway.url.strip_prefix("http://").unwrap()).unwrap();
     let request =
         format!("GET /health HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n");
-    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    stream
+        .set_read_timeout(Some(Duration::from_secs(60)))
+        .unwrap();
     stream.write_all(request.as_bytes()).ok()?;
     stream.read_exact(&mut [0]).ok().map(|()| stream)
 }

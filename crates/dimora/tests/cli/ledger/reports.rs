@@ -118,7 +118,10 @@ fn the_nodes_and_a_directory_give_the_same_positions_transfers_and_commands() {
             ),
             json!([["4.00"]])
         );
-        assert_eq!(search("--day 2020-01-01", "id"), json!([]));
+        (fixture.run(&format!(
+            "ledger transfers --day 2020-01-01 {CLUSTER} {source}"
+        )))
+        .expect_error(2, "2020-01-01 is no business day");
         let export = format!("ledger transfers --limit 1 --format csv {CLUSTER} {source}");
         let csv = fixture.run(&export).expect_code(0).stdout;
         assert!(
@@ -203,9 +206,9 @@ fn a_close_stays_unchanged_and_verifies_offline() {
     )))
     .expect_error(2, "there is no close of 2020-01-01");
     let open_day = read_ledger(&fixture, ONLINE, "positions")["day"].clone();
-    for day in [&day, &open_day] {
+    for (day, option) in [(&day, ""), (&open_day, "--allow-partial")] {
         for source in [ONLINE, OFFLINE] {
-            let search = format!("transfers --day {}", day.as_str().unwrap());
+            let search = format!("transfers --day {} {option}", day.as_str().unwrap());
             let rows = &read_ledger(&fixture, source, &search)["transfers"];
             assert_eq!(rows.as_array().unwrap().len(), 1, "{rows}");
         }
