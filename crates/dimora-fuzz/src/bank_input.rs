@@ -161,6 +161,7 @@ fn check_customer_details(input: &[u8]) -> bool {
             counterparty: Some(payer.clone()),
             details: Some(Ok(details.clone())),
             text_id: None,
+            business_day: Some(dimora_types::Day::from_time(TIME)),
         };
         check_xml(&build_incoming_message(&resolved, payee).document);
         check_xml(&build_notification(&resolved, payee).document);
@@ -197,7 +198,7 @@ fn check_text_value(text: &str) -> bool {
             text,
             IdSource::Sheet(encoding_rs::WINDOWS_1252),
         ));
-        black_box(written.complete_transfer(transfer, None, "bank-2"));
+        black_box(written.complete_transfer(transfer, None, "bank-2", None));
     });
     is_ok(cursor) | is_ok(time) | is_ok(parse_period_bound(text)) | is_ok(money) | is_ok(id)
 }

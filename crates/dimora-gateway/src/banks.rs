@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, DetailsKeyring, is_registered_alias};
-use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT};
-use futures::{StreamExt, stream};
+use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT, is_bic};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 
 /// A full cache is cleared.
@@ -19,6 +19,9 @@ const MAX_LOOKUP_AGE: Duration = Duration::from_secs(1);
 /// The length of a BIC without its branch code.
 pub(crate) const BIC_PARTY_LENGTH: usize = 8;
 
+/// The head office of each branch that has taken over its BIC from one.
+pub type HeadOffices = HashMap<BankId, BankId>;
+
 type Cache<Key, Value> = Arc<Mutex<HashMap<Key, Value>>>;
 
 /// A client with its details keys, and a cache of the banks that it has found. Clones share them.
@@ -27,6 +30,9 @@ pub struct BankResolver {
     keyring: DetailsKeyring,
     ids: Cache<String, BankId>,
     banks: Cache<BankId, Bank>,
+    head_offices: Cache<BankId, Option<BankId>>,
+    /// See [`Self::with_business_days`].
+    pub(crate) reads_business_days: bool,
     /// The lookups of aliases that no bank has registered, if their answers may be shared.
     recent_lookups: Option<Cache<String, Arc<RecentLookup>>>,
 }
@@ -42,6 +48,8 @@ impl BankResolver {
             keyring,
             ids: Arc::default(),
             banks: Arc::default(),
+            head_offices: Arc::default(),
+            reads_business_days: false,
             recent_lookups: None,
         }
     }
@@ -51,6 +59,14 @@ impl BankResolver {
     pub fn with_shared_lookups(&self) -> Self {
         Self {
             recent_lookups: Some(Arc::default()),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a resolver that gives entries their business days, at the cost of a query per page.
+    pub fn with_business_days(&self) -> Self {
+        Self {
+            reads_business_days: true,
             ..self.clone()
         }
     }
@@ -132,6 +148,46 @@ impl BankResolver {
         ))?;
         insert_bounded(&self.banks, id, bank.clone());
         Ok(bank)
+    }
+
+    /// Returns the bank that an alias of `id` named before `id` registered, if there was one.
+    pub async fn find_head_office(&self, id: BankId) -> Result<Option<BankId>, ClientError> {
+        if id < self.client().cluster().genesis_directory().next_bank_id() {
+            return Ok(None);
+        }
+        if let Some(head_office) = lock_cache(&self.head_offices).get(&id) {
+            return Ok(*head_office);
+        }
+        let mut head_office = None;
+        for alias in self.get_bank(id).await?.aliases() {
+            let alias = alias.as_str().to_ascii_uppercase();
+            if is_bic(&alias)
+                && let party = &alias[..BIC_PARTY_LENGTH]
+                && let Some(bank) = self.client().find_bank(party).await?
+                && bank.id < id
+                && (bank.bic).is_some_and(|bic| bic.as_str().starts_with(party))
+            {
+                head_office = Some(bank.id);
+            }
+        }
+        insert_bounded(&self.head_offices, id, head_office);
+        Ok(head_office)
+    }
+
+    /// Returns the result of [`Self::find_head_office`] for each of `ids` that has one.
+    pub async fn find_head_offices(
+        &self,
+        mut ids: Vec<BankId>,
+    ) -> Result<HeadOffices, ClientError> {
+        let first_new_id = self.client().cluster().genesis_directory().next_bank_id();
+        ids.retain(|id| *id >= first_new_id);
+        ids.sort_unstable();
+        ids.dedup();
+        let lookups: Vec<_> = ids.iter().map(|id| self.find_head_office(*id)).collect();
+        let lookups = stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUP_COUNT);
+        let head_offices: Vec<_> = lookups.try_collect().await?;
+        let pairs = ids.into_iter().zip(head_offices);
+        Ok(pairs.filter_map(|(id, it)| Some((id, it?))).collect())
     }
 
     pub async fn get_counterparty(

@@ -3,12 +3,16 @@
 
 pub mod account;
 pub mod banks;
+pub mod business_days;
+mod delivered;
 pub mod details;
+mod entry_search;
 pub mod export;
 pub mod feed;
 pub mod guards;
 pub mod http;
 mod id_note;
+mod identity;
 pub mod import;
 mod message_id;
 pub mod redating;

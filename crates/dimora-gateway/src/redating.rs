@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use dimora_client::{Client, ClientError, DetailsKeyring, NoteCipher, Payment, Verified};
 use dimora_types::{
-    BankId, ClusterFile, ConflictReason, Height, PayerNote, RejectReason, Timestamp, Transfer,
+    BankId, ClusterFile, ConflictReason, FirstStatus, PayerNote, RejectReason, Timestamp, Transfer,
     TransferResult, TransferStatus, UnknownReason, compute_ciphertext_length,
     count_fitting_lengths, is_bic, measure_encoded_len,
 };
 
 use crate::account::read_suspension;
-use crate::banks::BIC_PARTY_LENGTH;
+use crate::guards::Guards;
+use crate::identity::{apply_branch_guards, is_registered_since};
 use crate::time::MAX_CLOCK_LEAD;
 
 const RECORD_LIMIT: TransferStatus = TransferStatus::Unknown(UnknownReason::RecordLimit);
@@ -47,11 +48,15 @@ pub struct AmendableTransfer {
     pub is_digest_optional: bool,
     /// True if a BIC names the payee.
     has_bic: bool,
+    /// See [`crate::banks::BankResolver::find_head_office`].
+    head_office: Option<BankId>,
+    /// See [`crate::identity`].
+    pub(crate) branch_guards: Guards,
 }
 
 impl AmendableTransfer {
-    /// `payee_alias` is the input that named the payee of `transfer`.
-    pub fn new(transfer: Transfer, payee_alias: &str) -> Self {
+    /// `payee_alias` is the input that named the payee of `transfer`, and `head_office` is that payee's.
+    pub fn new(transfer: Transfer, payee_alias: &str, head_office: Option<BankId>) -> Self {
         Self {
             transfer,
             details: None,
@@ -59,6 +64,8 @@ impl AmendableTransfer {
             is_due: false,
             is_digest_optional: false,
             has_bic: is_bic(&payee_alias.to_ascii_uppercase()),
+            head_office,
+            branch_guards: [None; 2],
         }
     }
 
@@ -69,7 +76,11 @@ impl AmendableTransfer {
             MAX_DETAILS_HEADER_BYTES + compute_ciphertext_length(details.len() + reference_length)
         });
         let note_length = self.note.as_ref().map_or(0, measure_encoded_len);
-        measure_encoded_len(&self.transfer) + details_length + note_length
+        let guard_length = match self.branch_guards {
+            [Some(guard), None] | [None, Some(guard)] => guard.key.len() + guard.value.len(),
+            _ => 0,
+        };
+        measure_encoded_len(&self.transfer) + details_length + note_length + guard_length
     }
 
     fn build_payment(&self, amendment: Option<Transfer>, cipher: Option<&NoteCipher>) -> Payment {
@@ -92,9 +103,14 @@ impl AmendableTransfer {
     ) -> Option<Transfer> {
         let first_time = self.transfer.created_at;
         let created_at = match result.status {
-            TransferStatus::Conflict(_) if self.has_bic => {
-                return Some(Transfer {
-                    payee: find_former_payee(cluster, self.transfer.payee, result.height)?,
+            TransferStatus::Conflict(first_status) if self.has_bic => {
+                let payee = self.head_office?;
+                // The height is then that of the decision, which may follow the registration.
+                let is_decided = self.transfer.is_two_phase && first_status != FirstStatus::Pending;
+                let may_be_repeat =
+                    is_decided || is_registered_since(cluster, self.transfer.payee, result.height);
+                return may_be_repeat.then(|| Transfer {
+                    payee,
                     ..self.transfer.clone()
                 });
             }
@@ -115,24 +131,6 @@ impl AmendableTransfer {
             ..self.transfer.clone()
         })
     }
-}
-
-/// Returns the head office of `branch`, if the branch registered no earlier than block `height`.
-fn find_former_payee(cluster: &ClusterFile, branch: BankId, height: Height) -> Option<BankId> {
-    let updates = cluster.updates().iter().rev();
-    let later_updates = updates.take_while(|update| {
-        update
-            .receipt
-            .as_ref()
-            .is_some_and(|it| it.height >= height)
-    });
-    // A command may name another id than the bank got, so the BIC identifies its registration.
-    let bic = cluster.directory().get_bank(branch)?.bic.as_ref()?;
-    let party = bic.as_str().get(..BIC_PARTY_LENGTH)?;
-    let mut new_banks = later_updates.flat_map(|update| update.command.action.list_new_banks());
-    new_banks.find(|bank| bank.bic.as_ref() == Some(bic))?;
-    let head_office = cluster.directory().find_bank(party)?;
-    (head_office.id < branch).then_some(head_office.id)
 }
 
 #[derive(Clone, Copy)]
@@ -164,9 +162,10 @@ impl RedatingTimes {
 /// Sends one transfer, and once more if its answer calls for an amendment. The answer has one result.
 pub async fn send_transfer_with_redating(
     keyring: &DetailsKeyring,
-    item: AmendableTransfer,
+    mut item: AmendableTransfer,
 ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
     let client = keyring.client();
+    apply_branch_guards(client, std::slice::from_mut(&mut item)).await?;
     let cipher = item.note.and_then(|_| keyring.create_note_cipher());
     let answer = keyring
         .send_payments(vec![item.build_payment(None, cipher.as_ref())])
@@ -200,16 +199,17 @@ pub(crate) struct CallResults {
 /// receipt has every status. If that second request fails, the others keep their first results.
 pub(crate) async fn send_transfers_with_redating(
     keyring: &DetailsKeyring,
-    items: Vec<AmendableTransfer>,
+    mut items: Vec<AmendableTransfer>,
 ) -> CallResults {
     let client = keyring.client();
     let first_note = items.iter().find_map(|item| item.note);
     let cipher = first_note.and_then(|_| keyring.create_note_cipher());
-    let payments = items
-        .iter()
-        .map(|item| item.build_payment(None, cipher.as_ref()))
-        .collect();
-    let first_answer = match keyring.send_payments(payments).await {
+    let send_first_request = async {
+        apply_branch_guards(client, &mut items).await?;
+        let payments = (items.iter()).map(|item| item.build_payment(None, cipher.as_ref()));
+        keyring.send_payments(payments.collect()).await
+    };
+    let first_answer = match send_first_request.await {
         Ok(answer) => answer,
         Err(error) => {
             return CallResults {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use dimora_client::{ClientError, ClientErrorKind, DetailsKeyring, TransferOutcome, Verified};
 use dimora_types::{
-    ConflictReason, FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus,
+    ConflictReason, Day, FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus,
     UnknownReason,
 };
 use serde::Serialize;
@@ -77,6 +77,9 @@ pub struct TransferReport {
     /// In a conflict, why the first transfer was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_reason: Option<&'static str>,
+    /// The business day of a settled transfer, if it has been read.
+    #[serde(skip)]
+    pub settlement_day: Option<Day>,
     /// Why there is no receipt.
     #[serde(skip)]
     pub failure: Option<ClientErrorKind>,
@@ -97,6 +100,7 @@ impl TransferReport {
             is_duplicate: result.is_duplicate,
             first_status: first_status.map(Status::from),
             first_reason: first_status.and_then(TransferStatus::reason),
+            settlement_day: None,
             failure: None,
         }
     }
@@ -121,6 +125,7 @@ impl TransferReport {
             is_duplicate: false,
             first_status: None,
             first_reason: None,
+            settlement_day: None,
             failure: Some(ClientErrorKind::Retryable),
         }
     }

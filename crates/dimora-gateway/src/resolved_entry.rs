@@ -1,9 +1,10 @@
 //! Account entries together with their counterparties and their opened customer details.
 
 use dimora_client::{ClientError, UnreadableDetails, map_in_parallel};
-use dimora_types::{AccountEntry, Bank};
+use dimora_types::{AccountEntry, Bank, Day};
 
 use crate::banks::BankResolver;
+use crate::business_days::BusinessDays;
 use crate::details::CustomerDetails;
 use crate::id_note::{has_own_note, read_text_id};
 
@@ -17,6 +18,8 @@ pub struct ResolvedEntry {
     pub details: Option<Result<CustomerDetails, UnreadableDetails>>,
     /// The text under which the entry's owner has sent the transfer.
     pub text_id: Option<String>,
+    /// `None` before rule version 4, or without [`BankResolver::with_business_days`].
+    pub business_day: Option<Day>,
 }
 
 /// Returns the result of `convert` for each entry. A large page is converted on several threads.
@@ -25,7 +28,12 @@ pub async fn resolve_entries<Output: Send + 'static>(
     entries: Vec<AccountEntry>,
     convert: impl Fn(ResolvedEntry) -> Output + Send + Sync + 'static,
 ) -> Result<Vec<Output>, ClientError> {
-    let contents = banks.keyring().read_details(&entries).await?;
+    let dated_entries = entries.iter().filter(|_| banks.reads_business_days);
+    let heights: Vec<_> = dated_entries.map(|entry| entry.height).collect();
+    let (contents, days) = futures::try_join!(
+        banks.keyring().read_details(&entries),
+        BusinessDays::fetch(banks.client(), &heights)
+    )?;
     let has_notes = entries.iter().any(has_own_note);
     let cipher = has_notes
         .then(|| banks.keyring().create_note_cipher())
@@ -42,6 +50,7 @@ pub async fn resolve_entries<Output: Send + 'static>(
         });
         convert(ResolvedEntry {
             text_id: cipher.as_ref().and_then(|it| read_text_id(it, &entry)),
+            business_day: days.find_day(entry.height),
             counterparty,
             entry,
             details,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::Timestamp;
+use dimora_types::{Day, Timestamp};
 use jiff::fmt::temporal::Pieces;
 use jiff::{RoundMode, TimestampRound, Unit};
 
@@ -21,6 +21,11 @@ pub fn format_time(time: Timestamp) -> String {
         .ok()
         .and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
     format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+/// Returns a date such as `2027-01-31`.
+pub(crate) fn format_day(day: Day) -> String {
+    format_time(day.start_time())[.."2027-01-31".len()].to_owned()
 }
 
 /// Parses a time with an offset, or a date, which means its start in UTC.

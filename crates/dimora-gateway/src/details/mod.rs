@@ -84,6 +84,17 @@ impl CustomerDetails {
         }
     }
 
+    /// Returns `InstrId`, `EndToEndId` and `TxId`, valid or not. An absent one is empty.
+    pub(crate) fn list_identifiers(&self) -> [String; 3] {
+        ["InstrId", "EndToEndId", "TxId"].map(|name| {
+            let find_text = || {
+                let ids = self.0.get("PmtId")?.list_occurrences().first()?;
+                ids.get_child(name)?.list_occurrences().first()?.get_text()
+            };
+            find_text().unwrap_or_default().to_owned()
+        })
+    }
+
     /// Returns the path of the first element that [`Self::select_valid_elements`] leaves out.
     pub(crate) fn find_invalid_path(&self) -> Option<String> {
         find_invalid_path(&self.0, ROOT_TYPE)

@@ -235,6 +235,8 @@ pub(super) fn find_invalid_path(group: &Group, type_name: &str) -> Option<String
     for (name, element) in group {
         let items = element.list_occurrences();
         let path = match definition.find_child(name) {
+            // A reader of an element that cannot repeat does not look inside a list.
+            Some((_, child)) if child.max_count == 1 => find_in_item(child, element),
             Some((_, child)) if (1..=child.max_count).contains(&items.len()) => {
                 items.iter().find_map(|item| find_in_item(child, item))
             }

@@ -18,4 +18,5 @@ pub use incoming::{
 pub use statement::{StatementBuilder, StatementFormat, StatementSummary};
 pub use statement_export::{StatementError, StatementExport};
 pub use status_report::{ReportBuilder, ReportFormat, is_status_report};
+pub(crate) use transaction_details::derive_credit_reference;
 pub use transaction_status::{TransactionStatus, format_message_refusal, format_status_report};

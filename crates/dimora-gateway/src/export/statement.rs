@@ -10,7 +10,7 @@ use super::transaction_details::add_entry_details;
 use super::xml::{XmlBuilder, format_compact_digest};
 use crate::account::format_direction;
 use crate::resolved_entry::ResolvedEntry;
-use crate::time::format_time;
+use crate::time::{format_day, format_time};
 
 const CSV_COLUMNS: [&str; 11] = [
     "sequence",
@@ -204,7 +204,10 @@ pub(super) fn add_entry(xml: &mut XmlBuilder, resolved: &ResolvedEntry) {
         },
     );
     xml.add_text("BookgDt/DtTm", &time);
-    xml.add_text("ValDt/DtTm", &time);
+    match resolved.business_day {
+        Some(day) => xml.add_text("ValDt/Dt", &format_day(day)),
+        None => xml.add_text("ValDt/DtTm", &time),
+    }
     xml.add_element("BkTxCd", |xml| {
         if entry.kind == EntryKind::Transfer {
             xml.add_element("Domn", |xml| {

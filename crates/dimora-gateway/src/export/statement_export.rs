@@ -112,7 +112,10 @@ impl StatementExport {
         let mut builder = StatementBuilder::new(format, &summary);
         let header = builder.take_output();
         let formatter = PageFormatter {
-            banks: banks.clone(),
+            banks: match format {
+                StatementFormat::Csv => banks.clone(),
+                StatementFormat::Camt053 => banks.with_business_days(),
+            },
             builder: builder.clone(),
             pauses: Pauses::default(),
         };

@@ -1,6 +1,6 @@
 //! The `TxDtls` of a camt.053 entry: its references, parties, agents and remittance information.
 
-use dimora_types::{AccountEntry, Direction, EntryKind, Reference, hash_value};
+use dimora_types::{AccountEntry, BankId, Direction, EntryKind, Reference, TransferId, hash_value};
 
 use super::remittance::{add_remittance, is_end_to_end_id};
 use super::xml::{XmlBuilder, format_compact_digest, format_compact_id};
@@ -136,7 +136,11 @@ pub fn derive_clearing_reference(entry: &AccountEntry) -> String {
     if (entry.kind, entry.direction) == (EntryKind::Transfer, Direction::Debit) {
         return format_compact_id(entry.id);
     }
-    let key = (entry.counterparty, entry.id);
+    derive_credit_reference(entry.counterparty, entry.id)
+}
+
+pub fn derive_credit_reference(origin: Option<BankId>, id: TransferId) -> String {
+    let key = (origin, id);
     format_compact_digest(hash_value("dimora/clearing-reference/1", &key))
 }
 

@@ -1,11 +1,11 @@
 //! The status of one transaction in pacs.002, and the refusal of a whole message in admi.002.
 
-use dimora_types::{Timestamp, TransferId};
+use dimora_types::{Day, Timestamp, TransferId};
 
 use super::xml::{Layout, MAX_ID_CHARACTERS, XmlBuilder, format_compact_id};
 use crate::import::{OriginalIds, Rejection};
 use crate::report::{Status, TransferReport};
-use crate::time::format_time;
+use crate::time::{format_day, format_time};
 
 pub(super) const STATUS_REPORT_NAME: &str = "pacs.002.001.10";
 pub(super) const STATUS_REPORT_ROOT: &str = "FIToFIPmtStsRpt";
@@ -21,6 +21,7 @@ pub struct TransactionStatus {
     /// `None` if the transaction has no valid id.
     pub(super) id: Option<TransferId>,
     code: &'static str,
+    settlement_day: Option<Day>,
     /// Each is an ISO 20022 reason code, and its lines of additional information.
     reasons: Vec<(String, Vec<String>)>,
 }
@@ -48,6 +49,7 @@ impl TransactionStatus {
         Self {
             id: Some(report.id),
             code,
+            settlement_day: report.settlement_day,
             reasons,
         }
     }
@@ -57,18 +59,33 @@ impl TransactionStatus {
         let mut status = Self::from_report(report);
         if report.status == Status::Settled {
             status.code = "ACTC";
+            status.settlement_day = None;
         }
         status
     }
 
-    pub fn from_rejection(id: Option<TransferId>, rejection: &Rejection) -> Self {
+    /// `report` is the ledger's answer to the transfer that stands for an invalid transaction. Only a
+    /// receipt makes a rejection final.
+    pub fn from_rejection(report: &TransferReport, rejection: &Rejection) -> Self {
+        match report.status {
+            Status::Rejected => Self {
+                code: "RJCT",
+                ..Self::from_refusal(Some(report.id), rejection)
+            },
+            _ => Self::from_report(report),
+        }
+    }
+
+    /// Reports a transaction that was not sent. Another copy of it may have been.
+    pub fn from_refusal(id: Option<TransferId>, rejection: &Rejection) -> Self {
         let characters: Vec<_> = rejection.message.chars().collect();
         let parts = characters.chunks(MAX_INFORMATION_CHARACTERS);
         let mut lines = vec![rejection.reason.to_owned()];
         lines.extend((parts.take(MAX_INFORMATION_LINE_COUNT)).map(String::from_iter));
         Self {
             id,
-            code: "RJCT",
+            code: "PDNG",
+            settlement_day: None,
             reasons: vec![(rejection.iso_reason.into(), lines)],
         }
     }
@@ -114,6 +131,9 @@ pub(super) fn add_status_elements(
                 xml.add_limited_text("AddtlInf", line, MAX_INFORMATION_CHARACTERS);
             }
         });
+    }
+    if let Some(day) = status.settlement_day {
+        xml.add_text("FctvIntrBkSttlmDt/Dt", &format_day(day));
     }
     if let Some(id) = status.id {
         xml.add_text("ClrSysRef", &format_compact_id(id));

@@ -6,8 +6,8 @@
 //! - A value guard whose key an earlier row has gets that key numbered.
 //! - The form guards under one key get the union of their values.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, BufWriter};
 
 use borsh::BorshSerialize as _;
@@ -32,12 +32,23 @@ impl GuardClashes {
     /// `rows` are the guards of all transfers in their order. Each pass over a spool of them checks
     /// one partition of the keys, which bounds memory.
     pub fn find(rows: impl Iterator<Item = io::Result<Guards>>) -> io::Result<Self> {
+        Self::find_with_deferred(rows.map(|guards| Ok((guards?, false))))
+    }
+
+    /// Like [`Self::find`]. A row whose flag is set is numbered after all others, so it changes no
+    /// guard of theirs.
+    pub fn find_with_deferred(
+        rows: impl Iterator<Item = io::Result<(Guards, bool)>>,
+    ) -> io::Result<Self> {
         let mut spool = BufWriter::new(SpooledTempFile::new(MAX_MEMORY_SPOOL_BYTES));
         let mut guard_count = 0_u64;
-        for guards in rows {
-            for (guard, is_form) in guards?.into_iter().zip([false, true]) {
+        let mut flags = BTreeSet::new();
+        for row in rows {
+            let (guards, is_deferred) = row?;
+            flags.insert(is_deferred);
+            for (guard, is_form) in guards.into_iter().zip([false, true]) {
                 if let Some(Guard { key, value, .. }) = guard {
-                    (key, value, is_form).serialize(&mut spool)?;
+                    (key, value, is_form, is_deferred).serialize(&mut spool)?;
                     guard_count += 1;
                 }
             }
@@ -48,10 +59,13 @@ impl GuardClashes {
         let mut first_values = HashMap::new();
         for pass in 0..pass_count {
             first_values.clear();
-            for entry in read_spool(&mut spool, guard_count)? {
-                let (key, value, is_form): (Key, Value, bool) = entry?;
-                if u128::from_le_bytes(key) as u64 % pass_count == pass {
-                    clashes.add_guard(first_values.entry(key), value, is_form);
+            for flag in &flags {
+                for entry in read_spool(&mut spool, guard_count)? {
+                    let (key, value, is_form, is_deferred): (Key, Value, bool, bool) = entry?;
+                    if is_deferred == *flag && u128::from_le_bytes(key) as u64 % pass_count == pass
+                    {
+                        clashes.add_guard(first_values.entry(key), value, is_form);
+                    }
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! Derives the guards by which the ledger recognises a payment whose id has changed.
 //!
 //! The ledger executes a new id only if no transfer has written one of its guards' keys with another
-//! value. Every key includes the payee, the amount and the currency. A spreadsheet keeps an id's
+//! value. Every key includes [the payee](crate::identity), the amount and the currency. A spreadsheet keeps an id's
 //! value or changes its form, so there are two guards:
 //!
 //! | guard | key | value |
@@ -73,8 +73,12 @@ pub fn derive_id_guards(transfer: &Transfer, id_text: &str, source: IdSource) ->
     [value.as_ref().map(build_value_guard), second_guard]
 }
 
-/// Returns the guards of an ISO 20022 transaction without a UETR, whose id also depends on its
-/// `MsgId`. `content` has its customers and its date, and `encoding` is that of its file.
+/// The value that every transaction with a UETR writes. So one with another UETR is another
+/// payment, and one without a UETR is a repeat.
+pub(crate) const UETR_VALUE: [u8; 8] = *b"has UETR";
+
+/// Returns the guards of an ISO 20022 transaction, whose id changes with its UETR, or without one
+/// with its `MsgId`. `content` has its customers and its date, and `encoding` is that of its file.
 pub(crate) fn derive_transaction_guards(
     transfer: &Transfer,
     identifiers: [&str; 3],

@@ -56,6 +56,7 @@ pub async fn watch_credits(
         access,
         headers: &headers,
         cursor: options.cursor.as_deref(),
+        banks: gateway.banks.clone(),
         filter: select_filter(options.debits),
         limit: options.limit,
         wait: options.wait_s,

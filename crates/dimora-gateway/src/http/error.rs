@@ -115,7 +115,7 @@ impl From<SubmissionError> for ApiError {
             SubmissionError::File(error) => error.into(),
             SubmissionError::Lookup { source, .. }
             | SubmissionError::DetailsSecret(source)
-            | SubmissionError::Accounts(source) => source.into(),
+            | SubmissionError::Read(source) => source.into(),
         }
     }
 }

@@ -16,6 +16,7 @@ use super::calls::WaitSeconds;
 use super::error::ApiError;
 use super::extract::parse_optional;
 use super::state::Gateway;
+use crate::banks::BankResolver;
 use crate::feed::{EntryFeed, EntryFeedEvent, EntryFilter};
 use crate::resolved_entry::ResolvedEntry;
 
@@ -25,6 +26,7 @@ pub struct FeedRequest<'a> {
     pub access: Access,
     pub headers: &'a HeaderMap,
     pub cursor: Option<&'a str>,
+    pub banks: BankResolver,
     pub filter: EntryFilter,
     /// The stream ends after this many entries.
     pub limit: Option<u64>,
@@ -59,7 +61,7 @@ pub async fn stream_events(
     // Without this id, a caller that reconnects before the first credit would skip to a later `now`.
     let ready = build_cursor_event("ready", &cursor);
     let source = EventSource {
-        feed: EntryFeed::new(gateway.banks.clone(), cursor, request.filter, format_entry),
+        feed: EntryFeed::new(request.banks, cursor, request.filter, format_entry),
         remaining_count: request.limit.unwrap_or(u64::MAX),
         deadline: (request.wait).map(|wait| Instant::now() + wait.to_duration()),
         last_error: None,

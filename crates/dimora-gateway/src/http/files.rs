@@ -8,6 +8,7 @@ use axum::http::{Version, header};
 use axum::response::Response;
 use dimora_client::read_wall_clock;
 use serde::Deserialize;
+use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
 use super::error::ApiError;
@@ -75,15 +76,26 @@ pub async fn import_file(
             .collect(),
         created_at,
         allow_old_file: options.allow_old_file,
+        open_day: gateway.open_day.get_known_day(),
     };
     let accept = request.headers().get(header::ACCEPT);
     let is_json =
         accept.is_some_and(|value| value.as_bytes().starts_with(JSON_CONTENT_TYPE.as_bytes()));
     let permit = gateway.files.acquire_permits(1)?;
     let body = Bytes::from_request(request, &()).await?;
-    // The permit moves into the task, which outlives this handler if the caller disconnects.
-    let task = tokio::task::spawn_blocking(move || (PaymentFile::read(&*body, &options), permit));
-    let (file, permit) = task.await.map_err(|error| ImportError::Io(error.into()))?;
+    let (mut file, mut permit) = read_file(body.clone(), options.clone(), permit).await?;
+    if file.as_ref().is_err_and(ImportError::is_future_date) {
+        let open_day = gateway.open_day.read_day(gateway.client()).await?;
+        (file, permit) = read_file(
+            body,
+            ImportOptions {
+                open_day,
+                ..options
+            },
+            permit,
+        )
+        .await?;
+    }
     let file = file?;
 
     let format = if is_json {
@@ -126,4 +138,14 @@ pub async fn import_file(
         ReportFormat::Json => JSON_CONTENT_TYPE,
     };
     build_streamed_response(version, content_type, chunks, permit).await
+}
+
+/// The permit moves into the task, which outlives the handler if the caller disconnects.
+async fn read_file(
+    body: Bytes,
+    options: ImportOptions,
+    permit: OwnedSemaphorePermit,
+) -> Result<(Result<PaymentFile, ImportError>, OwnedSemaphorePermit), ImportError> {
+    let task = tokio::task::spawn_blocking(move || (PaymentFile::read(&*body, &options), permit));
+    task.await.map_err(|error| ImportError::Io(error.into()))
 }

@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use dimora_client::read_wall_clock;
-use dimora_types::{Amount, TransferKey};
+use dimora_types::{Amount, TransferId, TransferKey};
 use futures::StreamExt as _;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -21,12 +21,13 @@ use super::events::{FeedRequest, stream_events};
 use super::extract::Query;
 use super::response::{RawBody, XML_CONTENT_TYPE};
 use super::state::{Gateway, SharedGateway};
+use crate::business_days::add_settlement_days;
 use crate::export::{
     TransactionStatus, build_incoming_message, build_notification, format_message_refusal,
     format_status_report, has_incoming_message,
 };
-use crate::import::{Action, ImportError, ImportOptions, IsoMessage};
-use crate::report::{Status, TransferReport};
+use crate::import::{Action, ImportError, ImportOptions, IsoMessage, Rejection};
+use crate::report::TransferReport;
 
 pub const MESSAGES_PATH: &str = "/v1/messages";
 /// A longer body is parsed on a blocking thread, since it would delay other requests.
@@ -74,7 +75,7 @@ pub struct MessageFeedOptions {
 ///
 /// The body is pacs.008, pacs.009, pacs.004, pacs.028, camt.056, camt.029, or pacs.002 as the decision on
 /// an incoming instant payment. Any status but 200 has an admi.002. After no answer, or `PDNG` without
-/// `AM05`, send the same message again.
+/// `AM05`, send the same message again; with `FF01` or `other_original`, correct it first.
 #[utoipa::path(post, path = "/v1/messages", params(MessageOptions),
     request_body(content((RawBody = "application/octet-stream"), (String = "application/xml"))),
     responses((status = 200, description = "A pacs.002 with the status of each transaction", body = String, content_type = "application/xml"))
@@ -84,23 +85,28 @@ pub async fn send_message(
     Query(options): Query<MessageOptions>,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Response, ApiError> {
-    let import_options = ImportOptions {
+    let mut import_options = ImportOptions {
         ignored_columns: (options.ignore_columns.iter())
             .flat_map(|names| names.split(',').map(str::to_owned))
             .collect(),
+        open_day: gateway.open_day.get_known_day(),
         ..ImportOptions::default()
     };
     let body = body?;
-    let message = if body.len() <= MAX_INLINE_BODY_BYTES {
-        IsoMessage::read(&body, &import_options)?
-    } else {
-        let task = tokio::task::spawn_blocking(move || IsoMessage::read(&body, &import_options));
-        (task.await).map_err(|error| ImportError::Io(error.into()))??
-    };
+    let mut message = read_message(body.clone(), import_options.clone()).await;
+    if (message.as_ref()).map_or_else(ImportError::is_future_date, IsoMessage::has_future_date) {
+        import_options.open_day = gateway.open_day.read_day(gateway.client()).await?;
+        message = read_message(body, import_options).await;
+    }
+    let message = message?;
     let permit: SharedPermit = (gateway.pending_transfers)
         .acquire_permits(message.transaction_count())?
         .into();
-    let plan = message.plan_actions(&gateway.message_banks, gateway.instant_timeout);
+    let plan = message.plan_actions(
+        &gateway.message_banks,
+        &gateway.delivered,
+        gateway.instant_timeout,
+    );
     let plan = plan.await?;
     let has_reads = (plan.iter()).any(|it| {
         matches!(
@@ -113,13 +119,47 @@ pub async fn send_message(
     } else {
         plan.len()
     };
-    let statuses = futures::stream::iter(plan).map(|planned| async {
-        let status = perform_action(&gateway, planned.action, permit.clone(), options.wait_s);
-        (planned.reported_ids, status.await)
+    let results = futures::stream::iter(plan).map(|planned| {
+        let result = perform_action(&gateway, planned.action, permit.clone(), options.wait_s);
+        async move { (planned.reported_ids, planned.reports_date, result.await) }
     });
-    let statuses: Vec<_> = statuses.buffered(concurrency).collect().await;
+    let mut results: Vec<_> = results.buffered(concurrency).collect().await;
+    let mut dated_reports = Vec::new();
+    for result in &mut results {
+        if let (_, true, ActionResult::Payment(report)) = result {
+            dated_reports.push(report);
+        }
+    }
+    add_settlement_days(gateway.client(), dated_reports).await;
+    let statuses = (results.into_iter()).map(|(ids, _, result)| (ids, result.build_status()));
     let report = format_status_report(statuses, read_wall_clock());
     Ok(([(header::CONTENT_TYPE, XML_CONTENT_TYPE)], report).into_response())
+}
+
+async fn read_message(body: Bytes, options: ImportOptions) -> Result<IsoMessage, ImportError> {
+    if body.len() <= MAX_INLINE_BODY_BYTES {
+        return IsoMessage::read(&body, &options);
+    }
+    let task = tokio::task::spawn_blocking(move || IsoMessage::read(&body, &options));
+    (task.await).map_err(|error| ImportError::Io(error.into()))?
+}
+
+enum ActionResult {
+    Payment(TransferReport),
+    Notice(TransferReport),
+    Rejection(TransferReport, Rejection),
+    Refusal(Option<TransferId>, Rejection),
+}
+
+impl ActionResult {
+    fn build_status(&self) -> TransactionStatus {
+        match self {
+            Self::Payment(report) => TransactionStatus::from_report(report),
+            Self::Notice(report) => TransactionStatus::from_notice_report(report),
+            Self::Rejection(report, cause) => TransactionStatus::from_rejection(report, cause),
+            Self::Refusal(id, cause) => TransactionStatus::from_refusal(*id, cause),
+        }
+    }
 }
 
 async fn perform_action(
@@ -127,28 +167,24 @@ async fn perform_action(
     action: Action,
     permit: SharedPermit,
     wait: WaitSeconds,
-) -> TransactionStatus {
-    let report = match action {
-        Action::Pay(item) => gateway.send_transfer(item, permit, wait).await.0,
+) -> ActionResult {
+    match action {
+        Action::Pay(item) => {
+            ActionResult::Payment(gateway.send_transfer(item, permit, wait).await.0)
+        }
         Action::Notify(item) => {
-            let (report, _) = gateway.send_transfer(item, permit, wait).await;
-            return TransactionStatus::from_notice_report(&report);
+            ActionResult::Notice(gateway.send_transfer(item, permit, wait).await.0)
         }
-        Action::Reject(None, rejection) => {
-            return TransactionStatus::from_rejection(None, &rejection);
+        Action::Reject(item, rejection) => {
+            ActionResult::Rejection(gateway.send_transfer(item, permit, wait).await.0, rejection)
         }
-        Action::Reject(Some(item), rejection) => {
-            let (report, _) = gateway.send_transfer(item, permit, wait).await;
-            if report.status == Status::Rejected {
-                return TransactionStatus::from_rejection(Some(report.id), &rejection);
-            }
-            report
+        Action::Refuse(id, rejection) => ActionResult::Refusal(id, rejection),
+        Action::Resolve(key, decision) => {
+            ActionResult::Payment(gateway.resolve_transfer(key, decision, permit).await.0)
         }
-        Action::Resolve(key, decision) => gateway.resolve_transfer(key, decision, permit).await.0,
-        Action::ReadStatus(key) => return read_status(gateway, key, wait, false).await,
-        Action::ReadNoticeStatus(key) => return read_status(gateway, key, wait, true).await,
-    };
-    TransactionStatus::from_report(&report)
+        Action::ReadStatus(key) => read_status(gateway, key, wait, false).await,
+        Action::ReadNoticeStatus(key) => read_status(gateway, key, wait, true).await,
+    }
 }
 
 /// `expects_notice` is true if the request names a recall or an answer, for which the status of
@@ -158,17 +194,15 @@ async fn read_status(
     key: TransferKey,
     wait: WaitSeconds,
     expects_notice: bool,
-) -> TransactionStatus {
+) -> ActionResult {
     let (report, answer) = match gateway.read_transfer(key, wait).await {
         Ok(result) => result,
-        Err(error) => {
-            return TransactionStatus::from_report(&TransferReport::from_error(key.id, &error));
-        }
+        Err(error) => return ActionResult::Payment(TransferReport::from_error(key.id, &error)),
     };
     match (answer.value).map(|record| record.details.amount == Amount::ZERO) {
-        Some(true) => TransactionStatus::from_notice_report(&report),
-        Some(false) if expects_notice => TransactionStatus::from_report(&report_not_found(key)),
-        _ => TransactionStatus::from_report(&report),
+        Some(true) => ActionResult::Notice(report),
+        Some(false) if expects_notice => ActionResult::Payment(report_not_found(key)),
+        _ => ActionResult::Payment(report),
     }
 }
 
@@ -213,6 +247,7 @@ pub async fn watch_messages(
         access,
         headers: &headers,
         cursor: options.cursor.as_deref(),
+        banks: gateway.banks.with_business_days(),
         filter: match options.message_type {
             Some(MessageType::Notification) => |entry| entry.kind.is_booked(),
             None => has_incoming_message,
@@ -220,10 +255,15 @@ pub async fn watch_messages(
         limit: options.limit,
         wait: options.wait_s,
     };
+    let shared_gateway = gateway.clone();
     let events = stream_events(&gateway, request, move |resolved| {
         let message = match options.message_type {
             Some(MessageType::Notification) => build_notification(&resolved, &owner),
-            None => build_incoming_message(&resolved, &owner),
+            None => {
+                let cluster = shared_gateway.client().cluster();
+                shared_gateway.delivered.record_entry(&resolved, &cluster);
+                build_incoming_message(&resolved, &owner)
+            }
         };
         (message.message_type, message.document)
     });

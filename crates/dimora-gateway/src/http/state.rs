@@ -16,6 +16,8 @@ use super::metrics::Metrics;
 use super::readiness::Readiness;
 use super::statement_pages::StatementPages;
 use crate::banks::BankResolver;
+use crate::business_days::OpenDay;
+use crate::delivered::DeliveredPayments;
 use crate::redating::AmendableTransfer;
 
 const MAX_PENDING_TRANSFER_COUNT: usize = 131_072;
@@ -41,6 +43,8 @@ pub struct Gateway {
     pub sealed_transfers: Batcher<AmendableTransfer>,
     pub resolutions: Batcher<Resolution>,
     pub outcomes: OutcomeWatch,
+    pub delivered: DeliveredPayments,
+    pub open_day: OpenDay,
     pub statement_pages: StatementPages,
     pub instant_timeout: Duration,
     pub tokens: Tokens,
@@ -74,6 +78,8 @@ impl Gateway {
             sealed_transfers: Batcher::start(keyring.clone()),
             resolutions: Batcher::start(keyring.clone()),
             outcomes: OutcomeWatch::new(client.clone()),
+            delivered: DeliveredPayments::default(),
+            open_day: OpenDay::default(),
             statement_pages: StatementPages::default(),
             instant_timeout: options.instant_timeout,
             tokens: options.tokens,

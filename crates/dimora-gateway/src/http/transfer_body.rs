@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::parse_optional_time;
+use crate::banks::HeadOffices;
 use crate::details::CustomerDetails;
 use crate::import::{WrittenId, derive_text_id, normalize_reference};
 use crate::redating::AmendableTransfer;
@@ -82,6 +83,7 @@ impl TransferBody {
     pub fn build_transfer(
         &self,
         payees: &HashMap<&str, BankId>,
+        head_offices: &HeadOffices,
         is_last: bool,
         instant_timeout: Duration,
     ) -> Result<AmendableTransfer, ApiError> {
@@ -125,7 +127,8 @@ impl TransferBody {
         let details = self.details.as_ref().map(CustomerDetails::to_checked_json);
         let details =
             (details.transpose()).map_err(|cause| ApiError::from_field("details", cause))?;
-        let mut item = id.complete_transfer(transfer, created_at, &self.payee);
+        let head_office = head_offices.get(&transfer.payee).copied();
+        let mut item = id.complete_transfer(transfer, created_at, &self.payee, head_office);
         item.details = details.map(|json| json.as_bytes().into());
         Ok(item)
     }

@@ -72,7 +72,11 @@ pub async fn send_transfer(
 ) -> Result<Response, ApiError> {
     let permit = gateway.pending_transfers.acquire_permits(1)?;
     let payees = gateway.banks.find_bank_ids(vec![&body.payee]).await?;
-    let item = body.build_transfer(&payees, true, gateway.instant_timeout)?;
+    let head_offices = gateway
+        .banks
+        .find_head_offices(payees.values().copied().collect())
+        .await?;
+    let item = body.build_transfer(&payees, &head_offices, true, gateway.instant_timeout)?;
     let (report, receipt, ledger_time) = if options.receipt {
         send_with_receipt(&gateway, item, options.wait_s).await
     } else {
@@ -135,8 +139,17 @@ pub async fn send_bulk_transfers(
     let mut transfers = Vec::with_capacity(count);
     let aliases = body.transfers.iter().map(|item| item.payee.as_str());
     let payees = gateway.banks.find_bank_ids(aliases.collect()).await?;
+    let head_offices = gateway
+        .banks
+        .find_head_offices(payees.values().copied().collect())
+        .await?;
     for (index, item) in body.transfers.iter().enumerate() {
-        let transfer = item.build_transfer(&payees, index + 1 == count, gateway.instant_timeout);
+        let transfer = item.build_transfer(
+            &payees,
+            &head_offices,
+            index + 1 == count,
+            gateway.instant_timeout,
+        );
         transfers
             .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
     }
@@ -144,7 +157,9 @@ pub async fn send_bulk_transfers(
         .iter()
         .map(|it| Ok(it.transfer.repeat_checks.guards));
     let clashes = GuardClashes::find(guards)?;
+    let branch_clashes = GuardClashes::find(transfers.iter().map(|it| Ok(it.branch_guards)))?;
     for item in &mut transfers {
+        branch_clashes.resolve_guards(&mut item.branch_guards);
         clashes.resolve_guards(&mut item.transfer.repeat_checks.guards);
     }
     if let Some(index) = (1..count).find(|index| {

@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_types::{Timestamp, TransferId};
+use dimora_types::{Day, Timestamp, TransferId};
+use jiff::civil::Time;
 use jiff::tz::Offset;
 use uuid::{Uuid, Variant, Version};
 
@@ -48,6 +49,21 @@ pub enum DateKind {
     Settlement,
 }
 
+/// What the dates of an input are compared with.
+#[derive(Clone, Copy, Debug)]
+pub struct Present {
+    pub time: Timestamp,
+    /// The ledger's open business day, if it has been read.
+    pub open_day: Option<Day>,
+}
+
+impl Present {
+    /// Returns a time of the last date on which a payment may be due now.
+    pub(super) fn get_due_time(self) -> Timestamp {
+        (self.open_day).map_or(self.time, |day| day.start_time().max(self.time))
+    }
+}
+
 /// From the earliest instant that a date can stand for to its end, which is in UTC if it has no
 /// offset. A later end would let a repeat in a short id window pay again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,8 +73,8 @@ pub struct TimeRange {
 }
 
 impl TimeRange {
-    /// Refuses a date that is after `now`.
-    pub(super) fn parse(text: &str, kind: DateKind, now: Timestamp) -> Result<Self, Problem> {
+    /// Refuses a date that is after `now`, unless it is a settlement date whose business day has opened.
+    pub(super) fn parse(text: &str, kind: DateKind, now: Present) -> Result<Self, Problem> {
         let parsed = parse_date(text)?;
         let datetime = parsed.date.to_datetime(parsed.time.unwrap_or_default());
         let instant = parsed.offset.unwrap_or(Offset::UTC).to_timestamp(datetime);
@@ -68,12 +84,32 @@ impl TimeRange {
         if kind == DateKind::Creation && parsed.offset.is_none() {
             start = start.saturating_sub(MAX_ZONE_LEAD);
         }
+        let is_open_day = || {
+            let day_start = Offset::UTC
+                .to_timestamp(datetime)
+                .map(|it| it.as_millisecond());
+            let is_begun = |ms| u64::try_from(ms).is_ok_and(|ms| ms <= now.get_due_time().0);
+            now.open_day.is_some()
+                && datetime.time() == Time::midnight()
+                && day_start.is_ok_and(is_begun)
+        };
         match kind {
-            DateKind::Creation if start > now.saturating_add(MAX_CLOCK_LEAD) => {
+            DateKind::Creation if start > now.time.saturating_add(MAX_CLOCK_LEAD) => {
                 Err(Problem::FutureCreation(text.to_owned()))
             }
-            DateKind::Settlement if start > now => Err(Problem::FutureSettlement(text.to_owned())),
+            DateKind::Settlement if start > now.time && !is_open_day() => {
+                Err(Problem::FutureSettlement(text.to_owned()))
+            }
             _ => Ok(Self { start, end }),
+        }
+    }
+
+    /// Returns the latest instant that a creation time can stand for. No zone is further behind UTC
+    /// than another is ahead.
+    pub(super) fn get_latest_instant(self) -> Timestamp {
+        match self.start == self.end {
+            true => self.end,
+            false => self.end.saturating_add(MAX_ZONE_LEAD),
         }
     }
 

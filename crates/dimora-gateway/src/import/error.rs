@@ -24,6 +24,14 @@ pub enum ImportError {
 }
 
 impl ImportError {
+    /// Returns true if [`super::ImportOptions::open_day`] may make the input valid.
+    pub fn is_future_date(&self) -> bool {
+        matches!(
+            self.find_cause(),
+            Some(Problem::FutureSettlement(_) | Problem::FutureDateInTitle(_))
+        )
+    }
+
     /// Returns the problem without the names of its fields.
     pub(super) fn find_cause(&self) -> Option<&Problem> {
         let Self::Invalid { problem, .. } = self else {
@@ -137,8 +145,8 @@ pub enum Problem {
     #[error("{0:?} is not a date with one meaning; write it as 2027-01-31 or 2027-01-31T17:00:00Z")]
     InvalidDate(String),
     #[error(
-        "{0:?} is in the future, and a file settles now (DT04); send it on that date, \
-         which is in UTC"
+        "{0:?} is in the future, and a file settles now (DT04); send it once that business day \
+         has opened, or that date has begun in UTC"
     )]
     FutureSettlement(String),
     #[error("the creation time {0:?} is in the future (DT01); check the clock and the UTC offset")]
@@ -340,8 +348,8 @@ pub enum Problem {
     #[error("{code:?} is refused: {reason}")]
     RefusedCode { code: String, reason: &'static str },
     #[error(
-        "the header marks a possible duplicate, and without a UETR the ledger cannot recognise \
-         it; send the original message, which pays at most once"
+        "the header marks a possible duplicate, and without a UETR the ledger may not recognise \
+         it; send the original message without that mark, which pays at most once"
     )]
     UnidentifiedDuplicate,
     #[error(
@@ -363,8 +371,14 @@ pub enum Problem {
          OrgnlUETR with the RtrId, CxlId or CxlStsId as OrgnlInstrId"
     )]
     UnidentifiedException(&'static str),
-    #[error("OrgnlUETR is not that of the payment that was delivered as message {0:?}")]
-    TwoOriginals(String),
+    #[error("{stated:?} is not that of the payment that the transaction names, which has {actual}")]
+    OtherOriginal { stated: String, actual: String },
+    #[error("the id window holds no such payment")]
+    UnknownOriginal,
+    #[error("the payment has left the id window, so a later one may have its id")]
+    ExpiredOriginal,
+    #[error("{0} contradicts {1}")]
+    Contradiction(String, String),
     #[error(
         "expected pacs.008, pacs.009, pacs.002, pacs.004, pacs.028, camt.056 or camt.029, found {0}"
     )]

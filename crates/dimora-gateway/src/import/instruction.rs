@@ -48,7 +48,7 @@ pub struct OriginalIds {
     pub end_to_end_id: String,
     pub transaction_id: String,
     pub has_uetr: bool,
-    /// Without a UETR, what tells a transaction from another one with the same identifiers and
+    /// Besides a UETR, what tells a transaction from another one with the same identifiers and
     /// amount: the message type, the day and the customers, and without identifiers the reference.
     pub content: String,
 }
@@ -151,13 +151,17 @@ impl OriginalIds {
 
     /// Returns true if the transfer's id depends on the file's encoding.
     pub(super) fn has_non_ascii_id(&self) -> bool {
+        !self.has_uetr && !self.is_ascii()
+    }
+
+    pub(super) fn is_ascii(&self) -> bool {
         let ids = [
             &self.message_id,
             &self.instruction_id,
             &self.end_to_end_id,
             &self.transaction_id,
         ];
-        !self.has_uetr && !ids.iter().all(|id| id.is_ascii())
+        ids.iter().all(|id| id.is_ascii())
     }
 
     /// Returns true if `InstrId` or `TxId` is `NOTPROVIDED`, and there is no real identifier.

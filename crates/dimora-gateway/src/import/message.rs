@@ -1,7 +1,7 @@
 //! Turns an ISO 20022 message into one action per transaction.
 //!
-//! Invariant: a payment whose id can be read is reported as rejected only once the ledger has recorded
-//! a rejection under that id. So that status is final, and never hides an earlier payment.
+//! Invariant: a transaction is reported as rejected only once the ledger has recorded a rejection under
+//! its id. So that status is final, and never hides an earlier payment.
 
 use std::collections::HashMap;
 use std::io::BufReader;
@@ -16,23 +16,26 @@ use encoding_rs::{Encoding, UTF_8};
 use futures::{StreamExt as _, TryStreamExt as _};
 
 use super::agents::Agents;
-use super::error::{ImportError, Location, Problem, name_field};
+use super::dates::TimeRange;
+use super::error::{ImportError, Location, Problem};
+use super::exception_bank::{find_exception_bank, read_own_outcome};
+use super::exception_check::{CheckedException, check_exceptions};
 use super::instruction::OriginalIds;
 use super::options::ImportOptions;
 use super::pacs::{InputKind, read_pacs};
 use super::payment_file::FileFormat;
 use super::submission::SubmissionError;
-use super::transaction::{
-    Exception, ExceptionAction, ExceptionKind, InvalidPayment, Receiver, Transaction,
-};
+use super::transaction::{ExceptionAction, ExceptionKind, InvalidPayment, Payment, Transaction};
 use super::transfer_builder::TransferBuilder;
 use crate::banks::BankResolver;
+use crate::delivered::DeliveredPayments;
+use crate::identity::convert_to_check;
 use crate::redating::AmendableTransfer;
 use crate::two_phase::make_instant;
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 32;
-/// No bank has this id.
-const NO_PAYEE: BankId = BankId(0);
+/// No bank has this id. It is the payee of the transfer that stands for an invalid transaction.
+pub(super) const NO_PAYEE: BankId = BankId(0);
 
 /// A message that has been read to its end.
 pub struct IsoMessage {
@@ -44,21 +47,25 @@ pub struct IsoMessage {
 pub struct PlannedTransaction {
     pub action: Action,
     pub reported_ids: OriginalIds,
+    /// True if its status has the settlement date, which costs a query.
+    pub reports_date: bool,
 }
 
 pub enum Action {
     Pay(AmendableTransfer),
     /// Sends a recall or its answer.
     Notify(AmendableTransfer),
-    /// Sends a transfer that the ledger rejects, if the payment has an id.
-    Reject(Option<AmendableTransfer>, Rejection),
+    /// Sends a transfer that the ledger rejects, unless its id has an outcome.
+    Reject(AmendableTransfer, Rejection),
+    /// Sends nothing, so the transaction gets no final status.
+    Refuse(Option<TransferId>, Rejection),
     Resolve(TransferKey, Decision),
     ReadStatus(TransferKey),
     /// Reads the status of a recall or its answer.
     ReadNoticeStatus(TransferKey),
 }
 
-/// Why a payment cannot be made as it is written.
+/// Why a transaction cannot be carried out as it is written.
 pub struct Rejection {
     pub reason: &'static str,
     pub iso_reason: &'static str,
@@ -81,6 +88,8 @@ impl Rejection {
             ) => ("invalid_date", "DT01"),
             Some(Problem::Money(_) | Problem::Number { .. }) => ("invalid_amount", "AM12"),
             Some(Problem::Currency(_)) => ("invalid_amount", "AM03"),
+            Some(Problem::OtherOriginal { .. }) => ("other_original", "NOOR"),
+            Some(Problem::UnknownOriginal | Problem::ExpiredOriginal) => ("not_found", "NOOR"),
             _ => ("invalid_transaction", "FF01"),
         };
         Self {
@@ -120,7 +129,7 @@ impl IsoMessage {
             input,
             options,
             InputKind::Message,
-            read_wall_clock(),
+            options.read_present(),
             accept,
         )?;
         Ok(Self {
@@ -133,55 +142,88 @@ impl IsoMessage {
         self.transactions.len()
     }
 
-    /// Looks up every bank, and sends nothing yet.
-    pub async fn plan_actions(
+    /// Returns true if [`ImportOptions::open_day`] may make one of its payments valid.
+    pub fn has_future_date(&self) -> bool {
+        (self.transactions.iter())
+            .any(|it| matches!(it, Transaction::Invalid(it) if it.error.is_future_date()))
+    }
+
+    /// Looks up every bank and every original, and sends nothing yet.
+    pub(crate) async fn plan_actions(
         self,
         banks: &BankResolver,
+        delivered: &DeliveredPayments,
         instant_timeout: Duration,
     ) -> Result<Vec<PlannedTransaction>, SubmissionError> {
-        let lookups =
-            futures::stream::iter(self.transactions).map(|it| find_counterparty(banks, it));
-        let resolved: Vec<_> =
+        let lookups = futures::stream::iter(self.transactions).map(|it| resolve_banks(banks, it));
+        let mut resolved: Vec<_> =
             (lookups.buffered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect()).await?;
-        let id_window = banks.client().cluster().id_window();
-        let mut builder = TransferBuilder::for_message(self.encoding, read_wall_clock(), id_window);
-        let payments = resolved
-            .iter()
-            .filter_map(|(transaction, bank)| match transaction {
-                Transaction::Payment(payment) => Some((&payment.instruction, *bank)),
-                _ => None,
-            });
-        (builder.payees).extend(payments.clone().map(|(it, bank)| (it.payee.clone(), bank)));
-        (builder.find_clashes(payments.map(|(it, _)| Ok(it)))).map_err(ImportError::from)?;
+        let default_currency = check_originals(banks, delivered, &mut resolved).await?;
         let planner = Planner {
-            builder,
-            own_bank: banks.client().bank().unwrap_or(NO_PAYEE),
+            builder: create_builder(banks, self.encoding, &resolved).await?,
+            own_bank: banks.client().bank().map_err(SubmissionError::Read)?,
             instant_timeout,
-            default_currency: choose_default_currency(banks, &resolved).await?,
+            default_currency,
         };
-        let planned = resolved
+        Ok(resolved
             .into_iter()
-            .map(|(it, bank)| planner.plan_action(it, bank));
-        Ok(planned.collect())
+            .map(|it| planner.plan_action(it))
+            .collect())
     }
 }
 
-/// A notice is an entry of one account, so it needs a currency of this ledger.
-async fn choose_default_currency(
+/// A transaction whose banks have been looked up.
+enum Resolved {
+    /// The payment, its payee, and why it is invalid all the same.
+    Payment(Box<Payment>, BankId, Option<ImportError>),
+    Invalid(InvalidPayment),
+    Exception(CheckedException),
+}
+
+/// Returns the currency of a notice whose message, original and earlier copy give none. It is an entry
+/// of one account, so it needs a currency of this ledger.
+async fn check_originals(
     banks: &BankResolver,
-    transactions: &[(Transaction, BankId)],
+    delivered: &DeliveredPayments,
+    transactions: &mut [Resolved],
 ) -> Result<Currency, SubmissionError> {
-    let lacks_currency = |(transaction, _): &(Transaction, BankId)| {
-        matches!(transaction, Transaction::Exception(Exception {
-            action: ExceptionAction::Send(linked), ..
-        }) if linked.money.is_none())
-    };
+    let mut exceptions = Vec::new();
+    for transaction in transactions {
+        if let Resolved::Exception(exception) = transaction {
+            exceptions.push(exception);
+        }
+    }
+    (check_exceptions(banks, delivered, &mut exceptions).await).map_err(SubmissionError::Read)?;
     let mut accounts = Vec::new();
-    if transactions.iter().any(lacks_currency) {
+    if (exceptions.iter()).any(|it| it.needs_currency() && it.currency.is_none()) {
         let answer = banks.client().get_accounts().await;
-        accounts = answer.map_err(SubmissionError::Accounts)?.value;
+        accounts = answer.map_err(SubmissionError::Read)?.value;
     }
     Ok(accounts.first().map_or(Currency::EUR, |it| it.currency))
+}
+
+async fn create_builder(
+    banks: &BankResolver,
+    encoding: &'static Encoding,
+    transactions: &[Resolved],
+) -> Result<TransferBuilder, SubmissionError> {
+    let id_window = banks.client().cluster().id_window();
+    let mut builder = TransferBuilder::for_message(encoding, read_wall_clock(), id_window);
+    let mut instructions = Vec::new();
+    for transaction in transactions {
+        if let Resolved::Payment(payment, payee, _) = transaction {
+            let instruction = &payment.instruction;
+            builder.payees.insert(instruction.payee.clone(), *payee);
+            instructions.push(instruction);
+        }
+    }
+    let head_offices = banks.find_head_offices(builder.payees.values().copied().collect());
+    builder.head_offices = head_offices.await.map_err(SubmissionError::Read)?;
+    let instructions = instructions.into_iter().map(Ok);
+    (builder.find_clashes(instructions.clone()))
+        .and_then(|()| builder.find_branch_clashes(instructions))
+        .map_err(ImportError::from)?;
+    Ok(builder)
 }
 
 fn find_transfer_id(transaction: &Transaction, position: u64) -> Option<(TransferId, Location)> {
@@ -195,130 +237,140 @@ fn find_transfer_id(transaction: &Transaction, position: u64) -> Option<(Transfe
     }
 }
 
-/// Returns the payee of a transfer, or else the payer of the original. A payment whose banks are
-/// wrong becomes invalid.
-async fn find_counterparty(
+async fn resolve_banks(
     banks: &BankResolver,
     transaction: Transaction,
-) -> Result<(Transaction, BankId), SubmissionError> {
-    let mut payment = match transaction {
-        Transaction::Payment(payment) => payment,
-        Transaction::Invalid(_) => return Ok((transaction, NO_PAYEE)),
+) -> Result<Resolved, SubmissionError> {
+    match transaction {
+        Transaction::Payment(payment) => resolve_payment(banks, payment).await,
+        Transaction::Invalid(invalid) => Ok(Resolved::Invalid(invalid)),
         Transaction::Exception(mut exception) => {
             let bank = find_exception_bank(banks, &mut exception).await?;
-            return Ok((Transaction::Exception(exception), bank));
+            Ok(Resolved::Exception(CheckedException::new(exception, bank)))
         }
-    };
+    }
+}
+
+/// A payment that must not execute is still sent as it is if its id has an outcome, so that a repeat
+/// gets that outcome. Its agents may have agreed before a branch registered.
+async fn resolve_payment(
+    banks: &BankResolver,
+    mut payment: Payment,
+) -> Result<Resolved, SubmissionError> {
     let instruction = &payment.instruction;
     let mut agents = Agents::new();
     let checks = std::mem::take(&mut payment.checks);
     (agents.add_transfer(instruction.payee.clone(), checks, instruction.position))
         .map_err(ImportError::from)?;
-    match agents.resolve_payees(banks, FileFormat::Iso20022).await {
-        Ok(members) => {
+    let (payee, error) = match agents.resolve_payees(banks, FileFormat::Iso20022).await {
+        Ok(members) if !payment.is_possible_duplicate => {
             let payee = members[&instruction.payee];
-            Ok((Transaction::Payment(payment), payee))
+            return Ok(Resolved::Payment(payment.into(), payee, None));
+        }
+        Ok(members) => {
+            let location = Location::Transaction(instruction.position);
+            let error = Problem::UnidentifiedDuplicate.at(location);
+            (Some(members[&instruction.payee]), error)
         }
         Err(SubmissionError::File(error @ ImportError::Invalid { .. })) => {
-            let invalid = InvalidPayment {
-                id: Some(instruction.id),
-                dates: instruction.dates,
-                original: payment.instruction.original,
-                error,
-            };
-            Ok((Transaction::Invalid(invalid), NO_PAYEE))
+            let payee = banks.find_bank_id(instruction.payee.as_str()).await;
+            (payee.map_err(SubmissionError::Read)?, error)
         }
-        Err(error) => Err(error),
-    }
-}
-
-async fn find_exception_bank(
-    banks: &BankResolver,
-    exception: &mut Exception,
-) -> Result<BankId, SubmissionError> {
-    let refuse = |problem: Problem| problem.at(Location::Exception(exception.position));
-    let mut agents = Agents::new();
-    (agents.add_checks(std::mem::take(&mut exception.checks), exception.position))
-        .map_err(ImportError::from)?;
-    match agents.resolve_payees(banks, FileFormat::Iso20022).await {
-        Err(SubmissionError::File(ImportError::Invalid { problem, .. })) => Err(refuse(*problem))?,
-        result => drop(result?),
-    }
-    let delivered_payer =
-        (exception.original_payer).filter(|_| exception.kind != ExceptionKind::Recall);
-    if matches!(exception.action, ExceptionAction::ReadStatus) {
-        let own_bank = banks.client().bank().unwrap_or(NO_PAYEE);
-        return Ok(delivered_payer.unwrap_or(own_bank));
-    }
-    // A scheme addresses such messages to its clearing system, which is no member.
-    let mut expected = delivered_payer.map(|payer| ("original's payer", payer));
-    for Receiver { field, alias } in &exception.receivers {
-        let bank = banks.find_bank_id(alias.as_str()).await;
-        let alias = alias.clone();
-        match (bank, expected) {
-            (Err(source), _) => return Err(SubmissionError::Lookup { alias, source }),
-            (Ok(Some(bank)), None) => expected = Some(("receiver", bank)),
-            (Ok(None), None) => Err(refuse(Problem::UnknownPayees {
-                payee: alias,
-                others: Vec::new(),
-            }))?,
-            (Ok(Some(bank)), Some((role, expected))) if bank != expected => {
-                Err(refuse(Problem::OtherAgent {
-                    field: (*field).into(),
-                    alias: alias.to_string(),
-                    role,
-                    expected: format!("bank {expected}"),
-                }))?
-            }
-            _ => {}
-        }
-    }
-    let bank = expected.map(|(_, bank)| bank).ok_or(Problem::Missing);
-    Ok(name_field("InstdAgt or Assgne", bank).map_err(refuse)?)
+        Err(error) => return Err(error),
+    };
+    let Some(payee) = payee else {
+        return Ok(Resolved::Invalid(InvalidPayment {
+            id: Some(instruction.id).filter(|_| !payment.is_possible_duplicate),
+            dates: instruction.dates,
+            original: payment.instruction.original,
+            error,
+        }));
+    };
+    let copy = read_own_outcome(banks.client(), instruction.id).await;
+    let is_repeat = (copy.map_err(SubmissionError::Read)?)
+        .is_some_and(|it| it.details.payee != NO_PAYEE || payment.is_possible_duplicate);
+    Ok(Resolved::Payment(
+        payment.into(),
+        payee,
+        (!is_repeat).then_some(error),
+    ))
 }
 
 struct Planner {
     builder: TransferBuilder,
     own_bank: BankId,
     instant_timeout: Duration,
-    /// For a transfer that moves no money.
+    /// See [`check_originals`].
     default_currency: Currency,
 }
 
 impl Planner {
-    fn plan_action(&self, transaction: Transaction, bank: BankId) -> PlannedTransaction {
-        let (action, reported_ids) = match transaction {
-            Transaction::Payment(payment) => {
-                let mut item = self.builder.build_transfer(&payment.instruction);
-                if let Some(time) = payment.accepted_at {
-                    make_instant(
-                        &mut item.transfer,
-                        time.saturating_add(self.instant_timeout),
-                    );
+    fn plan_action(&self, transaction: Resolved) -> PlannedTransaction {
+        match transaction {
+            Resolved::Payment(payment, _, error) => PlannedTransaction {
+                action: self.plan_payment(&payment, error),
+                reports_date: payment.has_settlement_date,
+                reported_ids: payment.instruction.original,
+            },
+            Resolved::Invalid(invalid) => {
+                let rejection = Rejection::new(&invalid.error);
+                PlannedTransaction {
+                    action: match invalid.id {
+                        Some(id) => Action::Reject(
+                            self.build_invalid_transfer(id, invalid.dates),
+                            rejection,
+                        ),
+                        None => Action::Refuse(None, rejection),
+                    },
+                    reports_date: false,
+                    reported_ids: invalid.original,
                 }
-                (Action::Pay(item), payment.instruction.original)
             }
-            Transaction::Invalid(invalid) => {
-                let transfer = invalid.id.map(|id| self.build_empty_transfer(id, NO_PAYEE));
-                let item = transfer.map(|it| self.builder.date_transfer(it, invalid.dates));
-                (
-                    Action::Reject(item, Rejection::new(&invalid.error)),
-                    invalid.original,
-                )
-            }
-            Transaction::Exception(exception) => (
-                self.plan_exception(&exception, bank),
-                exception.reported_ids,
-            ),
-        };
-        PlannedTransaction {
-            action,
-            reported_ids,
+            Resolved::Exception(mut checked) => PlannedTransaction {
+                action: self.plan_exception(&mut checked),
+                reports_date: matches!(
+                    checked.exception.kind,
+                    ExceptionKind::Return | ExceptionKind::StatusRequest
+                ),
+                reported_ids: checked.exception.reported_ids,
+            },
         }
     }
 
-    fn plan_exception(&self, exception: &Exception, bank: BankId) -> Action {
+    fn plan_payment(&self, payment: &Payment, error: Option<ImportError>) -> Action {
+        let instruction = &payment.instruction;
+        let mut item = self.builder.build_transfer(instruction);
+        let Some(rejection) = error.as_ref().map(Rejection::new) else {
+            if let Some(time) = payment.accepted_at {
+                make_instant(
+                    &mut item.transfer,
+                    time.saturating_add(self.instant_timeout),
+                );
+            }
+            return Action::Pay(item);
+        };
+        if payment.is_possible_duplicate {
+            return Action::Refuse(None, rejection);
+        }
+        // A copy under another `MsgId` may have settled.
+        let mut invalid = self.build_invalid_transfer(instruction.id, instruction.dates);
+        let guards = item.transfer.repeat_checks.guards;
+        invalid.transfer.repeat_checks.guards = guards.map(|it| it.map(convert_to_check));
+        invalid.branch_guards = item.branch_guards;
+        Action::Reject(invalid, rejection)
+    }
+
+    fn plan_exception(&self, checked: &mut CheckedException) -> Action {
+        let (exception, bank) = (&checked.exception, checked.bank);
         let original_id = exception.original_id;
+        if let Some(problem) = checked.problem.take() {
+            let rejection = Rejection::new(&problem.at(Location::Exception(exception.position)));
+            let ExceptionAction::Send(linked) = &exception.action else {
+                return Action::Refuse(exception.stated.uetr.or(Some(original_id)), rejection);
+            };
+            let id = linked.id.derive_transfer_id(bank);
+            return Action::Reject(self.build_invalid_transfer(id, linked.dates), rejection);
+        }
         let key = TransferKey {
             payer: bank,
             id: original_id,
@@ -339,19 +391,19 @@ impl Planner {
             ExceptionAction::Send(linked) => linked,
         };
         let is_return = exception.kind == ExceptionKind::Return;
-        let mut transfer = self.build_empty_transfer(linked.id.derive_transfer_id(bank), bank);
+        let currency = linked.money.map(|it| it.currency).or(checked.currency);
+        let amount = linked.money.filter(|_| is_return).map(|it| it.amount);
+        let mut transfer = Transfer::new(
+            linked.id.derive_transfer_id(bank),
+            bank,
+            amount.unwrap_or(Amount::ZERO),
+            currency.unwrap_or(self.default_currency),
+            read_wall_clock(),
+        );
         transfer.return_of = Some(Return {
             original_id,
             reason: linked.reason,
         });
-        if let Some(money) = linked.money {
-            transfer.currency = money.currency;
-            transfer.amount = if is_return {
-                money.amount
-            } else {
-                Amount::ZERO
-            };
-        }
         let mut item = self.builder.date_transfer(transfer, linked.dates);
         item.details = Some(linked.details.as_bytes().into());
         match is_return {
@@ -360,13 +412,12 @@ impl Planner {
         }
     }
 
-    fn build_empty_transfer(&self, id: TransferId, payee: BankId) -> Transfer {
-        Transfer::new(
-            id,
-            payee,
-            Amount::ZERO,
-            self.default_currency,
-            read_wall_clock(),
-        )
+    fn build_invalid_transfer(
+        &self,
+        id: TransferId,
+        dates: Option<TimeRange>,
+    ) -> AmendableTransfer {
+        let transfer = Transfer::new(id, NO_PAYEE, Amount::ZERO, Currency::EUR, read_wall_clock());
+        self.builder.date_transfer(transfer, dates)
     }
 }

@@ -2,10 +2,12 @@
 
 use std::io::{self, Read};
 
-use dimora_types::{Currency, Timestamp};
+use dimora_client::read_wall_clock;
+use dimora_types::{Currency, Day, Timestamp};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use quick_xml::events::{BytesDecl, Event};
 
+use super::dates::Present;
 use super::error::{ImportError, Location, Problem};
 use super::instruction::OriginalIds;
 use super::number::DecimalSeparator;
@@ -58,6 +60,8 @@ pub struct ImportOptions {
     pub created_at: Option<Timestamp>,
     /// Ignores the dates in the file, so that a transfer from before the id window is paid.
     pub allow_old_file: bool,
+    /// The ledger's open business day. After a cut-off it is a later date than today's in UTC.
+    pub open_day: Option<Day>,
 }
 
 /// How a file is decoded.
@@ -78,6 +82,13 @@ impl Decoding {
 }
 
 impl ImportOptions {
+    pub(super) fn read_present(&self) -> Present {
+        Present {
+            time: read_wall_clock(),
+            open_day: self.open_day,
+        }
+    }
+
     /// Transcodes `input` to UTF-8. A byte order mark overrides `encoding`.
     pub(super) fn decode_input<R: Read>(
         &self,

@@ -8,7 +8,6 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, BufWriter, Read};
 
 use borsh::BorshSerialize;
-use dimora_client::read_wall_clock;
 use dimora_types::{MAX_BANK_COUNT, TransferId};
 use encoding_rs::{Encoding, UTF_8};
 use tempfile::SpooledTempFile;
@@ -93,7 +92,7 @@ impl PaymentFile {
         let mut sample_rows = SampleRows::default();
         let encoding = options.encoding.and_then(|it| it.0);
         let mut latest_dates: Option<(TimeRange, u64)> = None;
-        let (now, mut has_undated_transfer) = (read_wall_clock(), false);
+        let (now, mut has_undated_transfer) = (options.read_present(), false);
         let mut accept = |instruction: Instruction, checks| {
             (decoding.check_id(&instruction.original))
                 .map_err(|problem| problem.at(format.get_location(instruction.position)))?;
@@ -108,7 +107,7 @@ impl PaymentFile {
             has_details |= instruction.details.is_some();
             has_all_dates &= instruction.dates.is_some();
             has_undated_transfer |= instruction.dates.is_none()
-                && get_id_time(instruction.id, instruction.id_form, now).is_none();
+                && get_id_time(instruction.id, instruction.id_form, now.time).is_none();
             check_limit("transfers", transfer_count, MAX_FILE_TRANSFER_COUNT)?;
             instruction.serialize(&mut spool)?;
             (instruction.id, instruction.position).serialize(&mut id_spool)?;
@@ -133,6 +132,10 @@ impl PaymentFile {
                 read_csv(text, &header, options, now, accept)
             }
             FileFormat::Iso20022 => read_pacs(text, options, InputKind::File, now, |it| match it {
+                Transaction::Payment(payment) if payment.is_possible_duplicate => {
+                    let location = Location::Transaction(payment.instruction.position);
+                    Err(Problem::UnidentifiedDuplicate.at(location))
+                }
                 Transaction::Payment(payment) => accept(payment.instruction, payment.checks),
                 Transaction::Invalid(invalid) => Err(invalid.error),
                 Transaction::Exception(_) => unreachable!("a file has no readable exception"),

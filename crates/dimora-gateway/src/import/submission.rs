@@ -20,6 +20,7 @@ use super::payment_file::{FileFormat, PaymentFile};
 use super::transfer_builder::TransferBuilder;
 use crate::account::read_suspension;
 use crate::banks::BankResolver;
+use crate::business_days::add_settlement_days;
 use crate::redating::{AmendableTransfer, MAX_RETAINED_LEAD};
 use crate::report::{StatusCounts, TransferReport, send_and_report};
 
@@ -35,8 +36,8 @@ pub enum SubmissionError {
     File(#[from] ImportError),
     #[error("the lookup of bank {:?} failed", alias.as_str())]
     Lookup { alias: Label, source: ClientError },
-    #[error("the read of the accounts failed")]
-    Accounts(#[source] ClientError),
+    #[error("a read of the ledger failed")]
+    Read(#[source] ClientError),
     #[error("the customer details cannot be encrypted")]
     DetailsSecret(#[source] ClientError),
 }
@@ -90,8 +91,11 @@ impl Submission {
             return Err(Problem::CoarseDate.at(format.get_location(position)).into());
         }
         let payees = file.agents.resolve_payees(banks, format).await?;
+        let head_offices = banks.find_head_offices(payees.values().copied().collect());
+        let head_offices = head_offices.await.map_err(SubmissionError::Read)?;
         let task = spawn_blocking(move || {
-            let builder = TransferBuilder::new(&mut file, payees, default_time, id_window)?;
+            let builder =
+                TransferBuilder::new(&mut file, payees, head_offices, default_time, id_window)?;
             io::Result::Ok((file, builder))
         });
         let (file, builder) =
@@ -215,12 +219,19 @@ impl Submission {
             .map(|it| measure_encoded_len(&it.transfer))
             .chain(instructions.iter().map(measure_sealed_details))
             .sum();
-        let send = send_unless_suspended(self.keyring.clone(), items);
+        let (keyring, format) = (self.keyring.clone(), self.builder.format);
         let unanswered_requests =
             (self.pending_requests.iter()).filter(|it| !it.task.is_finished());
         let concurrent_bytes = count_bytes(unanswered_requests) + byte_count;
         let sent_at = Instant::now();
-        let task = tokio::spawn(async move { (send.await, sent_at.elapsed()) });
+        let task = tokio::spawn(async move {
+            let mut reports = send_unless_suspended(&keyring, items).await;
+            let latency = sent_at.elapsed();
+            if format == FileFormat::Iso20022 {
+                add_settlement_days(keyring.client(), reports.iter_mut().collect()).await;
+            }
+            (reports, latency)
+        });
         self.pending_requests.push_back(PendingRequest {
             instructions,
             byte_count,
@@ -249,7 +260,7 @@ fn compute_window_bytes(concurrent_bytes: usize, latency: Duration, timeout: Dur
 }
 
 async fn send_unless_suspended(
-    keyring: DetailsKeyring,
+    keyring: &DetailsKeyring,
     items: Vec<AmendableTransfer>,
 ) -> Vec<TransferReport> {
     // Past the record limit, a time in the future would block the bank until then.
@@ -263,7 +274,7 @@ async fn send_unless_suspended(
         };
         return items.iter().map(copy_report).collect();
     }
-    send_and_report(&keyring, items).await.0
+    send_and_report(keyring, items).await.0
 }
 
 /// Returns the report for transfers that are not sent, unless the bank is known not to be suspended.

@@ -5,14 +5,15 @@ use uuid::Uuid;
 
 use super::agent_check::AgentCheck;
 use super::dates::TimeRange;
-use super::error::ImportError;
+use super::error::{ImportError, Problem};
 use super::instruction::{Instruction, OriginalIds};
+use super::stated_original::StatedOriginal;
 
 pub enum Transaction {
     Payment(Payment),
     /// A payment of a message that cannot be made as it is written.
     Invalid(InvalidPayment),
-    Exception(Exception),
+    Exception(Box<Exception>),
 }
 
 pub struct Payment {
@@ -20,10 +21,13 @@ pub struct Payment {
     pub checks: Vec<AgentCheck>,
     /// For an instant payment, the time from which its timeout runs.
     pub accepted_at: Option<Timestamp>,
+    /// It has no UETR, and its header says that it may have been sent before, under any `MsgId`.
+    pub is_possible_duplicate: bool,
+    pub has_settlement_date: bool,
 }
 
 pub struct InvalidPayment {
-    /// `None` if the identifiers themselves are invalid.
+    /// `None` if a copy may have been sent under another id than its identifiers give.
     pub id: Option<TransferId>,
     pub original: OriginalIds,
     pub dates: Option<TimeRange>,
@@ -81,6 +85,11 @@ pub struct Exception {
     pub checks: Vec<AgentCheck>,
     /// The identifiers that its status repeats.
     pub reported_ids: OriginalIds,
+    pub stated: StatedOriginal,
+    /// Why the transaction disagrees with itself or with its group.
+    pub contradiction: Option<Problem>,
+    /// The latest time at which its message can have been created.
+    pub created_by: Option<Timestamp>,
     pub action: ExceptionAction,
 }
 

@@ -12,18 +12,24 @@ use super::dates::{TimeRange, find_creation_time, get_id_time};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
 use super::payment_file::{FileFormat, PaymentFile};
-use crate::guards::{GuardClashes, Guards, IdSource, derive_id_guards, derive_transaction_guards};
+use crate::banks::HeadOffices;
+use crate::guards::{
+    GuardClashes, Guards, IdSource, UETR_VALUE, derive_id_guards, derive_transaction_guards,
+};
 use crate::id_note::build_id_note;
+use crate::identity::derive_stable_guards;
 use crate::redating::AmendableTransfer;
 
 pub(super) struct TransferBuilder {
-    format: FileFormat,
+    pub format: FileFormat,
     encoding: &'static Encoding,
     options: ImportOptions,
     pub payees: HashMap<Label, BankId>,
+    pub head_offices: HeadOffices,
     default_time: Timestamp,
     id_window: Duration,
     clashes: GuardClashes,
+    branch_clashes: GuardClashes,
 }
 
 impl TransferBuilder {
@@ -31,6 +37,7 @@ impl TransferBuilder {
     pub fn new(
         file: &mut PaymentFile,
         payees: HashMap<Label, BankId>,
+        head_offices: HeadOffices,
         default_time: Timestamp,
         id_window: Duration,
     ) -> io::Result<Self> {
@@ -39,13 +46,15 @@ impl TransferBuilder {
             encoding: file.encoding,
             options: file.options.clone(),
             payees,
+            head_offices,
             ..Self::for_message(UTF_8, default_time, id_window)
         };
         builder.find_clashes(file.read_instructions()?)?;
+        builder.find_branch_clashes(file.read_instructions()?)?;
         Ok(builder)
     }
 
-    /// The caller adds the payees, and calls [`Self::find_clashes`].
+    /// The caller adds the payees and their head offices, and finds both kinds of clashes.
     pub fn for_message(
         encoding: &'static Encoding,
         default_time: Timestamp,
@@ -56,6 +65,8 @@ impl TransferBuilder {
             encoding,
             options: ImportOptions::default(),
             payees: HashMap::new(),
+            head_offices: HeadOffices::new(),
+            branch_clashes: GuardClashes::default(),
             default_time,
             id_window,
             clashes: GuardClashes::default(),
@@ -67,10 +78,30 @@ impl TransferBuilder {
         &mut self,
         instructions: impl Iterator<Item = io::Result<impl Borrow<Instruction>>>,
     ) -> io::Result<()> {
-        let get_guards =
-            |item: &Instruction| self.derive_guards(&self.build_plain_transfer(item), item);
-        let guards = instructions.map(|item| Ok(get_guards(item?.borrow())));
-        self.clashes = GuardClashes::find(guards)?;
+        // Release 0.3.0 numbered only the transactions without a UETR.
+        let get_row = |item: &Instruction| {
+            let (guards, _) = self.derive_guards(&self.build_plain_transfer(item), item);
+            (guards, item.original.has_uetr)
+        };
+        let rows = instructions.map(|item| Ok(get_row(item?.borrow())));
+        self.clashes = GuardClashes::find_with_deferred(rows)?;
+        Ok(())
+    }
+
+    /// Like [`Self::find_clashes`], for the [branch guards](crate::identity).
+    pub fn find_branch_clashes(
+        &mut self,
+        instructions: impl Iterator<Item = io::Result<impl Borrow<Instruction>>>,
+    ) -> io::Result<()> {
+        if self.head_offices.is_empty() {
+            return Ok(());
+        }
+        let get_row = |item: &Instruction| {
+            let (_, guards) = self.derive_guards(&self.build_plain_transfer(item), item);
+            (guards, item.original.has_uetr)
+        };
+        let rows = instructions.map(|item| Ok(get_row(item?.borrow())));
+        self.branch_clashes = GuardClashes::find_with_deferred(rows)?;
         Ok(())
     }
 
@@ -91,7 +122,7 @@ impl TransferBuilder {
     ) -> AmendableTransfer {
         transfer.created_at = dates.map_or(self.default_time, |it| it.choose_time(self.id_window));
         transfer.repeat_checks.is_undated = dates.is_none();
-        let mut transfer = AmendableTransfer::new(transfer, "");
+        let mut transfer = AmendableTransfer::new(transfer, "", None);
         transfer.is_due = true;
         transfer
     }
@@ -99,8 +130,15 @@ impl TransferBuilder {
     pub fn build_transfer(&self, item: &Instruction) -> AmendableTransfer {
         let mut transfer = self.build_plain_transfer(item);
         let created_at = transfer.created_at;
-        let mut guards = self.derive_guards(&transfer, item);
+        let head_office = self.head_offices.get(&transfer.payee).copied();
+        let (mut guards, mut branch_guards) = self.derive_guards(&transfer, item);
         self.clashes.resolve_guards(&mut guards);
+        self.branch_clashes.resolve_guards(&mut branch_guards);
+        if item.original.has_uetr {
+            for guard in guards.iter_mut().chain(&mut branch_guards).flatten() {
+                guard.value = UETR_VALUE;
+            }
+        }
         transfer.repeat_checks = RepeatChecks {
             is_undated: self.find_date(item).is_none(),
             guards,
@@ -108,7 +146,8 @@ impl TransferBuilder {
         };
         // A date of the file has begun, whereas an option or an id can be in the future.
         let id_time = get_id_time(item.id, item.id_form, created_at);
-        let mut transfer = AmendableTransfer::new(transfer, item.payee.as_str());
+        let mut transfer = AmendableTransfer::new(transfer, item.payee.as_str(), head_office);
+        transfer.branch_guards = branch_guards;
         transfer.is_due = ![self.options.created_at, id_time].contains(&Some(created_at));
         transfer.details = (item.details.as_ref()).map(|json| json.as_bytes().into());
         // The details of an ISO 20022 transaction hold its identifiers.
@@ -129,7 +168,15 @@ impl TransferBuilder {
         find_creation_time(item.id, item.id_form, stated_time, self.default_time)
     }
 
-    fn derive_guards(&self, transfer: &Transfer, item: &Instruction) -> Guards {
+    /// Returns the guards and the branch guards, whose values still tell two UETRs apart.
+    fn derive_guards(&self, transfer: &Transfer, item: &Instruction) -> (Guards, Guards) {
+        let head_office = self.head_offices.get(&transfer.payee).copied();
+        derive_stable_guards(transfer, head_office, |it| {
+            self.derive_payee_guards(it, item)
+        })
+    }
+
+    fn derive_payee_guards(&self, transfer: &Transfer, item: &Instruction) -> Guards {
         let original = &item.original;
         match self.format {
             FileFormat::Csv => derive_id_guards(
@@ -137,20 +184,20 @@ impl TransferBuilder {
                 &original.instruction_id,
                 IdSource::Sheet(self.encoding),
             ),
-            FileFormat::Iso20022 if original.has_uetr => [None; 2],
             FileFormat::Iso20022 => {
                 // Another encoding changes only such an id. A converted file keeps the text of others.
-                let encoding = if original.has_non_ascii_id() {
-                    self.encoding
-                } else {
+                let encoding = if original.is_ascii() {
                     UTF_8
+                } else {
+                    self.encoding
                 };
-                derive_transaction_guards(
+                let [value_guard, form_guard] = derive_transaction_guards(
                     transfer,
                     original.list_identifiers(),
                     &original.content,
                     encoding,
-                )
+                );
+                [value_guard, form_guard.filter(|_| !original.has_uetr)]
             }
         }
     }

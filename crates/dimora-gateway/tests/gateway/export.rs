@@ -144,6 +144,7 @@ pub fn build_statement_with_details(
             counterparty: Some(owner.clone()),
             details: details.clone().map(Ok),
             text_id: None,
+            business_day: Some(dimora_types::Day::from_time(TIME).next()),
         });
     }
     builder.finish_statement();
@@ -172,6 +173,7 @@ fn camt053_has_unsigned_amounts_and_escaped_text() {
         "CLBD</Cd></CdOrPrtry></Tp><Amt Ccy=\"EUR\">1.50</Amt><CdtDbtInd>DBIT<",
         "<NtryRef>2</NtryRef><Amt Ccy=\"EUR\">2.50</Amt><CdtDbtInd>DBIT<",
         "<Nm>A &amp; B</Nm>",
+        "<ValDt><Dt>2027-01-16</Dt></ValDt>",
         "<Ustrd>=A(&quot;&lt;b&gt;&quot;,1)</Ustrd>",
     ] {
         assert!(xml.contains(expected), "expected {expected} in {xml}");

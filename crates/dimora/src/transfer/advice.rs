@@ -12,8 +12,9 @@ pub fn print_advice(reason: &str) {
         }
         "similar_id" => {
             "After similar_id, look for that payee and amount in the statement. The earlier \
-             transfer may be the same payment, whose id a spreadsheet, an encoding or a new MsgId \
-             has changed. Only if this is another payment, send it with a UUID as its id or UETR."
+             transfer may be the same payment, whose id a spreadsheet, an encoding, a new MsgId \
+             or a UETR has changed. Only if this is another payment, send it with a UUID as its id, \
+             or in XML with another EndToEndId."
         }
         "id_reused" => {
             "An id with id_reused was first sent without a date, before the id window: `dimora \

@@ -1,19 +1,23 @@
 //! `dimora transfer import`: checks a whole payment file, then pays it.
 
 use std::fs::{File, Metadata};
+use std::io::Seek as _;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use dimora_client::read_wall_clock;
+use dimora_client::{Client, read_wall_clock};
 use dimora_gateway::banks::BankResolver;
+use dimora_gateway::business_days::OpenDay;
 use dimora_gateway::export::is_status_report;
-use dimora_gateway::import::{DecimalSeparator, Encoding, ImportOptions, PaymentFile, Submission};
+use dimora_gateway::import::{
+    DecimalSeparator, Encoding, ImportError, ImportOptions, PaymentFile, Submission,
+};
 use dimora_gateway::redating::MAX_RETAINED_LEAD;
 use dimora_gateway::time::parse_time;
-use dimora_types::{Currency, Timestamp, convert_to_ms};
+use dimora_types::{Currency, Day, Timestamp, convert_to_ms};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::dry_run::print_instructions;
@@ -67,11 +71,13 @@ impl Command {
         let input = File::open(&self.file).with_context(context)?;
         match &self.client.0 {
             Some(options) => self.pay_file(input, options, output).await,
-            None => print_instructions(self.check_file(input).with_context(context)?, output),
+            None => {
+                print_instructions(self.check_file(&input, None).with_context(context)?, output)
+            }
         }
     }
 
-    fn check_file(&self, input: File) -> Result<PaymentFile> {
+    fn check_file(&self, input: &File, open_day: Option<Day>) -> Result<PaymentFile> {
         let options = ImportOptions {
             encoding: self.encoding,
             decimal_separator: self.decimal_separator,
@@ -79,12 +85,36 @@ impl Command {
             ignored_columns: self.ignore_column.clone(),
             created_at: self.created_at,
             allow_old_file: self.allow_old_file,
+            open_day,
         };
         let progress = start_progress(
             input.metadata()?.len(),
             "Checking {wide_bar} {bytes}/{total_bytes}",
         )?;
         Ok(PaymentFile::read(progress.wrap_read(input), &options)?)
+    }
+
+    /// Reads the open business day only if a date needs it, or if `input` cannot be read twice.
+    async fn check_file_with_ledger(
+        &self,
+        mut input: &File,
+        client: &Client,
+    ) -> Result<PaymentFile> {
+        if input.metadata()?.is_file() {
+            match self.check_file(input, None) {
+                Err(error)
+                    if error
+                        .downcast_ref()
+                        .is_some_and(ImportError::is_future_date) =>
+                {
+                    input.rewind()?;
+                }
+                result => return result,
+            }
+        }
+        // Without an answer, only a date that has not begun in UTC is refused.
+        let open_day = OpenDay::default().read_day(client).await;
+        self.check_file(input, open_day.unwrap_or_default())
     }
 
     async fn pay_file(
@@ -97,7 +127,7 @@ impl Command {
         let (client, _) = options.create_bank_client().await?;
         let metadata = input.metadata()?;
         let (started_at, id_window) = (read_wall_clock(), client.cluster().id_window());
-        let file = self.check_file(input).with_context(context)?;
+        let file = (self.check_file_with_ledger(&input, &client).await).with_context(context)?;
         let modified_at =
             (self.get_modification_time(&metadata, &file, id_window)).with_context(context)?;
         let report_file = self.report.as_deref().map(|path| {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use dimora_client::{ClientErrorKind, read_wall_clock};
+use dimora_gateway::banks::BankResolver;
 use dimora_gateway::details::CustomerDetails;
 use dimora_gateway::import::{WrittenId, generate_dated_id, normalize_reference};
 use dimora_gateway::redating::send_transfer_with_redating;
@@ -116,11 +117,14 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
     };
     let wait = call.start_wait(key, options.wait.filter(|_| transfer.is_two_phase));
     let keyring = options.common.client.create_keyring(call.client.clone())?;
-    let mut item = written_id.complete_transfer(transfer, options.created_at, &options.to);
     let send = async {
         if is_generated {
             print_diagnostic(format_args!("Sending {id}. If no status follows, {retry}"));
         }
+        let banks = BankResolver::new(keyring.clone());
+        let head_office = banks.find_head_office(payee).await?;
+        let mut item =
+            written_id.complete_transfer(transfer, options.created_at, &options.to, head_office);
         item.details = details.map(|json| json.as_bytes().into());
         send_transfer_with_redating(&keyring, item).await
     };

@@ -7,7 +7,7 @@ mod exception;
 mod payment;
 
 use dimora_client::TransferOutcome;
-use dimora_types::{AccountEntry, Bank, Direction, EntryKind, TransferKey, hash_value};
+use dimora_types::{AccountEntry, Bank, Day, Direction, EntryKind, TransferKey, hash_value};
 
 use super::details_writer::DetailsWriter;
 use super::statement::{add_account, add_entry};
@@ -21,7 +21,7 @@ use crate::import::OriginalIds;
 use crate::message_id::format_message_id;
 use crate::report::TransferReport;
 use crate::resolved_entry::ResolvedEntry;
-use crate::time::format_time;
+use crate::time::{format_day, format_time};
 
 const DATE_LENGTH: usize = "2027-01-31".len();
 
@@ -38,6 +38,7 @@ pub fn has_incoming_message(entry: &AccountEntry) -> bool {
         || TransferOutcome::from_entry(entry).is_some()
 }
 
+/// `resolved` must have its business day.
 pub fn build_incoming_message(resolved: &ResolvedEntry, owner: &Bank) -> IncomingMessage {
     let entry = &resolved.entry;
     let details = resolved.details.as_ref().and_then(|it| it.as_ref().ok());
@@ -55,13 +56,17 @@ pub fn build_incoming_message(resolved: &ResolvedEntry, owner: &Bank) -> Incomin
         valid_root: &valid_root,
     };
     let is_credit = entry.direction == Direction::Credit;
+    // Before rule version 4, the settlement of a reservation looks like an immediate payment. The bank
+    // may have booked it on `ACSC`, which it checks only for a notification.
+    let is_payment = entry.kind == EntryKind::Reservation
+        || (entry.kind == EntryKind::Transfer && resolved.business_day.is_some());
     match (TransferOutcome::from_entry(entry), entry.extras.return_of) {
         (Some(_), _) if is_credit && entry.kind.is_booked() => build_notification(resolved, owner),
         (Some(outcome), _) => source.build_status_report(&outcome),
         (None, Some(return_of)) if entry.kind.is_booked() => source.build_return(return_of),
         (None, Some(return_of)) if details.is_some() => source.build_notice(return_of),
-        (None, None) if entry.kind != EntryKind::Release => source.build_payment(),
-        // A notice whose details cannot be read, or a release from before rule version 4.
+        (None, None) if is_payment => source.build_payment(),
+        // A notice whose details cannot be read, or an entry from before rule version 4.
         (None, _) => build_notification(resolved, owner),
     }
 }
@@ -175,7 +180,8 @@ impl<'a> Source<'a> {
             &entry.amount.format(entry.currency),
             entry.currency.as_str(),
         );
-        xml.add_text("IntrBkSttlmDt", &time[..DATE_LENGTH]);
+        let day = (self.resolved.business_day).unwrap_or(Day::from_time(entry.time));
+        xml.add_text("IntrBkSttlmDt", &format_day(day));
         if entry.kind.is_booked() {
             xml.add_text("SttlmTmIndctn/CdtDtTm", &time);
         } else if let Some(deadline) = entry.extras.expires_at {
@@ -226,7 +232,9 @@ impl<'a> Source<'a> {
         let mut xml = start_document(STATUS_REPORT_NAME, STATUS_REPORT_ROOT);
         let message_id = derive_entry_message_id("pacs.002", self.entry, self.owner);
         xml.add_group_header(&message_id, self.entry.time);
-        let report = TransferReport::from_outcome(self.entry.id, outcome);
+        let mut report = TransferReport::from_outcome(self.entry.id, outcome);
+        report.settlement_day =
+            (self.resolved.business_day).filter(|_| self.entry.kind.is_booked());
         let mut status = TransactionStatus::from_report(&report);
         xml.add_element("TxInfAndSts", |xml| {
             let (payer, payee) = match self.entry.direction {

@@ -13,8 +13,6 @@ pub(super) mod validate;
 use std::cmp::Ordering;
 use std::io::BufRead;
 
-use dimora_types::Timestamp;
-
 use self::decode::rows::RowReader;
 pub use self::parse::header::{Header, find_header};
 pub use self::table::read_table;
@@ -24,12 +22,13 @@ use super::agent_check::AgentCheck;
 use super::error::{ImportError, Location, Problem};
 use super::instruction::Instruction;
 use super::options::ImportOptions;
+use crate::import::dates::Present;
 
 pub fn read_csv(
     input: impl BufRead,
     header: &Header,
     options: &ImportOptions,
-    now: Timestamp,
+    now: Present,
     mut accept: impl FnMut(Instruction, Vec<AgentCheck>) -> Result<(), ImportError>,
 ) -> Result<(), ImportError> {
     let mut rows = RowReader::new(input, header.delimiter);

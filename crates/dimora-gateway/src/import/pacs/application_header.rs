@@ -1,11 +1,9 @@
 //! The business application header, which can say that its message is no order to pay.
 
-use dimora_types::Timestamp;
-
 use super::envelope::is_test_service;
 use super::fields::Fields;
 use super::schema::InputKind;
-use crate::import::dates::{DateKind, TimeRange};
+use crate::import::dates::{DateKind, Present, TimeRange};
 use crate::import::error::{Problem, name_field};
 
 /// Words in `BizSvc`, as in `swift.cbprplus.adv.02`, for a message that must not settle at once.
@@ -25,7 +23,7 @@ pub struct ApplicationHeader {
 }
 
 impl ApplicationHeader {
-    pub fn new(fields: Fields, input_kind: InputKind, now: Timestamp) -> Result<Self, Problem> {
+    pub fn new(fields: Fields, input_kind: InputKind, now: Present) -> Result<Self, Problem> {
         let refuse = |path, reason| {
             let code = fields.get_text(path).to_owned();
             name_field(path, Err(Problem::RefusedCode { code, reason }))

@@ -68,7 +68,7 @@ fn parse_number(text: &str) -> Result<String, Problem> {
     })
 }
 
-fn parse_amount(field: &Field) -> Result<Money, Problem> {
+pub fn parse_amount(field: &Field) -> Result<Money, Problem> {
     let code = name_field("Ccy", field.currency.as_ref().ok_or(Problem::Missing))?;
     let currency = code.trim().parse()?;
     let amount = Amount::parse_positive(&parse_number(&field.text)?, currency)?;

@@ -26,6 +26,10 @@ const SETTLEMENT_NAMES: [&str; 17] = [
     "PmtSgntr",
 ];
 
+/// It quotes the original, whose payer chose its length. The receiver has the original, so this
+/// element is left out if the details cannot hold it.
+const QUOTATION_NAME: &str = "OrgnlTxRef";
+
 /// A message or an original group may state these once for all of its transactions.
 const INHERITED_NAMES: [&str; 7] = [
     "Case",
@@ -43,6 +47,8 @@ pub struct DetailsCollector {
     groups: Vec<Group>,
     /// A lower bound of the JSON's length, which bounds memory.
     byte_count: usize,
+    /// The same for `OrgnlTxRef`.
+    quotation_byte_count: usize,
 }
 
 impl DetailsCollector {
@@ -56,6 +62,11 @@ impl DetailsCollector {
         if self.byte_count > MAX_DETAILS_BYTES
             || name.is_some_and(|name| SETTLEMENT_NAMES.contains(&name))
         {
+            return;
+        }
+        let is_quotation = name == Some(QUOTATION_NAME);
+        if is_quotation && self.quotation_byte_count > MAX_DETAILS_BYTES {
+            self.groups.truncate(1);
             return;
         }
         let depth = path.split('/').count();
@@ -75,7 +86,10 @@ impl DetailsCollector {
             name => name,
         };
         if let Element::Text(text) = &element {
-            self.byte_count += text.len();
+            match is_quotation {
+                true => self.quotation_byte_count += text.len(),
+                false => self.byte_count += text.len(),
+            }
         }
         element.add_to_group(&mut self.groups[depth - 1], name);
     }
@@ -98,12 +112,12 @@ impl DetailsCollector {
 
     /// Returns details whose only element is `name`, with these details as its children.
     pub fn into_child(self, name: &str) -> Self {
-        let children = self.groups.into_iter().next().unwrap_or_default();
+        let children = self.groups.first().cloned().unwrap_or_default();
         let mut root = Group::new();
         Element::Group(children).add_to_group(&mut root, name);
         Self {
             groups: vec![root],
-            byte_count: self.byte_count,
+            ..self
         }
     }
 
@@ -135,7 +149,17 @@ impl DetailsCollector {
     /// Returns the canonical JSON, or `None` if the transaction has nothing but settlement elements.
     pub fn into_json(self) -> Result<Option<String>, Problem> {
         let root = self.groups.into_iter().next().filter(|it| !it.is_empty());
-        let json = root.map(|root| CustomerDetails::from_group(root).to_json());
+        let format_json = |root| CustomerDetails::from_group(root).to_json();
+        let json = root.map(|mut root| {
+            if root.contains_key(QUOTATION_NAME) {
+                let json = format_json(root.clone());
+                if json.len() <= MAX_DETAILS_BYTES {
+                    return json;
+                }
+                root.remove(QUOTATION_NAME);
+            }
+            format_json(root)
+        });
         if self.byte_count.max(json.as_ref().map_or(0, String::len)) > MAX_DETAILS_BYTES {
             return Err(Problem::DetailsTooLarge);
         }

@@ -1,13 +1,13 @@
 //! Decides for each element and attribute around the messages whether it is obeyed, harmless or
 //! refused. A value whose name is not listed here is refused.
 
-use dimora_types::{Label, Timestamp};
+use dimora_types::Label;
 
 use super::application_header::is_set;
 use super::schema::{InputKind, find_message_type};
 use crate::import::agent_check::{AgentCheck, Party};
 use crate::import::csv::validate::stop_phrases::is_stop_phrase;
-use crate::import::dates::{DateKind, TimeRange};
+use crate::import::dates::{DateKind, Present, TimeRange};
 use crate::import::error::{Problem, name_field};
 use crate::import::number::normalize_xml_number;
 use crate::import::options::ImportOptions;
@@ -81,7 +81,7 @@ struct PartyAliases {
 pub struct Envelope<'a> {
     options: &'a ImportOptions,
     input_kind: InputKind,
-    now: Timestamp,
+    now: Present,
     /// One for each open element.
     scopes: Vec<Scope>,
     senders: PartyAliases,
@@ -93,7 +93,7 @@ pub struct Envelope<'a> {
 }
 
 impl<'a> Envelope<'a> {
-    pub fn new(options: &'a ImportOptions, input_kind: InputKind, now: Timestamp) -> Self {
+    pub fn new(options: &'a ImportOptions, input_kind: InputKind, now: Present) -> Self {
         Self {
             options,
             input_kind,
@@ -230,7 +230,7 @@ fn has_word(name: &str, list: &str) -> bool {
 
 /// Returns true if the value identifies or routes a message, or says that it is to be paid now.
 /// It has passed `check_envelope_value`.
-fn is_known_value(name: &str, text: &str, input_kind: InputKind, now: Timestamp) -> bool {
+fn is_known_value(name: &str, text: &str, input_kind: InputKind, now: Present) -> bool {
     let (words, value) = (split_words(name), text.to_lowercase());
     let ends_in = |list| words.last().is_some_and(|word| is_listed(list, word));
     let is_harmless_name = is_listed(HARMLESS_NAMES, name) || ends_in(HARMLESS_LAST_WORDS);
@@ -282,11 +282,7 @@ fn is_stop_flag(name: &str, text: &str) -> bool {
 }
 
 /// Returns the reason if a value says that the messages are not to be paid now.
-fn check_envelope_value(
-    name: &str,
-    text: Option<&str>,
-    now: Timestamp,
-) -> Result<(), &'static str> {
+fn check_envelope_value(name: &str, text: Option<&str>, now: Present) -> Result<(), &'static str> {
     if ENVELOPE_FLAGS.contains(&name) && text.is_none_or(is_set) {
         return Err("it marks a copy or a possible duplicate");
     }
@@ -321,7 +317,7 @@ mod tests {
     fn sender_bic_is_extracted_from_swift_addresses() {
         let has_alias = |path: &str, text, expected: &str| {
             let options = ImportOptions::default();
-            let mut envelope = Envelope::new(&options, InputKind::File, Timestamp(0));
+            let mut envelope = Envelope::new(&options, InputKind::File, options.read_present());
             path.split('/').for_each(|name| envelope.push_scope(name));
             let name = path.rsplit('/').next().unwrap();
             envelope.close_element(name, Some(text)).unwrap();

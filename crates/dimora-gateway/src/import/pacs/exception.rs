@@ -1,24 +1,23 @@
 //! Reads the transactions of a message about earlier payments: a decision, a status request, a
 //! return, a recall or its answer.
 
-use dimora_types::{Decision, ReasonCode, Timestamp, TransferId};
+use dimora_types::{ReasonCode, TransferId};
 
 use super::application_header::ApplicationHeader;
 use super::control_totals::ControlTotals;
 use super::details::DetailsCollector;
 use super::fields::Fields;
-use super::original::{Original, find_original};
+use super::original::{Original, find_original, read_stated_original};
 use super::parties::Blocks;
-use crate::import::dates::{DateKind, TimeRange};
+use super::statuses::{find_answer_contradiction, find_decision_contradiction, read_decision};
+use crate::import::dates::{DateKind, Present, TimeRange};
 use crate::import::error::{ImportError, Problem, name_field};
 use crate::import::instruction::OriginalIds;
+use crate::import::stated_original::StatedOriginal;
 use crate::import::text_id::check_identifier;
 use crate::import::transaction::{
     Exception, ExceptionAction, ExceptionKind, LinkedId, LinkedTransfer,
 };
-
-/// The statuses by which a payee says that it will credit its customer.
-const ACCEPTING_STATUSES: [&str; 5] = ["ACCP", "ACSC", "ACSP", "ACCC", "ACWP"];
 
 impl ExceptionKind {
     pub(super) fn from_root_name(name: &str) -> Option<Self> {
@@ -58,7 +57,7 @@ pub struct ExceptionMessage<'a> {
     /// The `Case` or `RslvdCase` of all transactions.
     case: DetailsCollector,
     totals: ControlTotals,
-    now: Timestamp,
+    now: Present,
 }
 
 impl<'a> ExceptionMessage<'a> {
@@ -66,7 +65,7 @@ impl<'a> ExceptionMessage<'a> {
         kind: ExceptionKind,
         name: String,
         application_header: &'a ApplicationHeader,
-        now: Timestamp,
+        now: Present,
     ) -> Self {
         Self {
             kind,
@@ -135,11 +134,26 @@ impl<'a> ExceptionMessage<'a> {
             group_header: &self.header,
             transaction: &fields,
         };
-        let (receivers, checks) = blocks.find_receivers(match kind {
-            ExceptionKind::Recall => "OrgnlTxRef/CdtrAgt",
-            _ => "OrgnlTxRef/DbtrAgt",
-        })?;
+        // The payer chose the agents of its payment, so only its own quotation can be an address.
+        let fallback = (kind == ExceptionKind::Recall).then_some("OrgnlTxRef/CdtrAgt");
+        let (receivers, checks) = blocks.find_receivers(fallback)?;
         let reason = self.read_reason([&fields, group])?;
+        let mut stated = read_stated_original(self.kind, &fields, group, &original)?;
+        let is_denial = self.kind == ExceptionKind::RecallAnswer
+            && reason.is_some_and(|code| code.as_str() == "NOOR");
+        // Such an answer quotes a recall that names no payment, and such a request names no payment itself.
+        if is_denial || kind != self.kind {
+            stated = StatedOriginal {
+                uetr: stated.uetr.filter(|_| original_payer.is_some()),
+                ..StatedOriginal::default()
+            };
+        }
+        let contradiction = match self.kind {
+            ExceptionKind::Decision => find_decision_contradiction(&fields, group),
+            ExceptionKind::RecallAnswer => find_answer_contradiction(&fields, group, &self.status),
+            _ => None,
+        };
+        let created_at = (self.header).parse_date("CreDtTm", DateKind::Creation, self.now);
         let (reported_ids, action) = match self.kind {
             ExceptionKind::StatusRequest => match linked_id {
                 Some(id) => (original, ExceptionAction::ReadLinkedStatus(id)),
@@ -171,6 +185,9 @@ impl<'a> ExceptionMessage<'a> {
             receivers,
             checks,
             reported_ids,
+            stated,
+            contradiction,
+            created_by: created_at.ok().flatten().map(TimeRange::get_latest_instant),
             action,
         })
     }
@@ -264,25 +281,4 @@ impl<'a> ExceptionMessage<'a> {
             details: details.into_json()?.unwrap_or("{}".into()),
         })
     }
-}
-
-fn read_decision(
-    transaction: &Fields,
-    group: &Fields,
-    reason: Option<ReasonCode>,
-) -> Result<Decision, Problem> {
-    let status = match transaction.get_text("TxSts") {
-        "" => group.get_text("GrpSts"),
-        status => status,
-    };
-    let problem = match status {
-        "RJCT" => return Ok(reason.map_or(Decision::Reject, Decision::RejectFor)),
-        _ if ACCEPTING_STATUSES.contains(&status) => return Ok(Decision::Accept),
-        "" => Problem::Missing,
-        _ => Problem::RefusedCode {
-            code: status.to_owned(),
-            reason: "it is no decision; accept with ACCP, or reject with RJCT",
-        },
-    };
-    name_field("TxSts", Err(problem))
 }

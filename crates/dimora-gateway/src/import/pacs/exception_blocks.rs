@@ -141,6 +141,6 @@ impl<F: FnMut(Transaction) -> Result<(), ImportError>> ExceptionReader<'_, F> {
                 (self.message).add_transaction(fields, it.unwrap_or(&no_group), position)
             })
             .map_err(|problem| problem.at(Location::Exception(position)))?;
-        (self.accept)(Transaction::Exception(exception))
+        (self.accept)(Transaction::Exception(exception.into()))
     }
 }

@@ -2,14 +2,13 @@
 
 use std::io::BufRead;
 
-use dimora_types::Timestamp;
 use jiff::civil::Date;
 
 use super::details::DetailsCollector;
 use super::schema::{Block, InputKind, Rule, find_customer_party, get_rule};
 use super::xml_events::{XmlEvent, XmlEventReader};
 use crate::import::date_text::parse_date;
-use crate::import::dates::{DateKind, MAX_ZONE_LEAD, TimeRange};
+use crate::import::dates::{DateKind, MAX_ZONE_LEAD, Present, TimeRange};
 use crate::import::error::{ImportError, Problem, name_field};
 
 const MAX_FIELD_BYTES: usize = 1024;
@@ -83,7 +82,7 @@ impl Fields {
         &self,
         path: &str,
         kind: DateKind,
-        now: Timestamp,
+        now: Present,
     ) -> Result<Option<TimeRange>, Problem> {
         match self.get_text(path) {
             "" => Ok(None),
@@ -97,7 +96,7 @@ impl Fields {
         &self,
         group_header: &Self,
         is_instant: bool,
-        now: Timestamp,
+        now: Present,
     ) -> Result<Option<TimeRange>, Problem> {
         const PATH: &str = "IntrBkSttlmDt";
         let result = self.parse_date(PATH, DateKind::Settlement, now);
@@ -109,7 +108,10 @@ impl Fields {
             return self.parse_date(
                 PATH,
                 DateKind::Settlement,
-                now.saturating_add(MAX_ZONE_LEAD),
+                Present {
+                    time: now.time.saturating_add(MAX_ZONE_LEAD),
+                    ..now
+                },
             );
         }
         result
@@ -277,7 +279,10 @@ mod tests {
              <CdtrAgt><FinInstnId><BICFI>DIMOZZ02</BICFI></FinInstnId></CdtrAgt>\
              </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>"
         );
-        let now = parse_time("2027-01-10T23:30:00Z").unwrap();
+        let now = super::Present {
+            time: parse_time("2027-01-10T23:30:00Z").unwrap(),
+            open_day: None,
+        };
         let mut is_payable = false;
         let accept = |transaction| {
             is_payable = matches!(transaction, Transaction::Payment(_));

@@ -11,7 +11,7 @@ use super::control_totals::ControlTotals;
 use super::customers::join_customer_values;
 use super::fields::Fields;
 use super::parties::Blocks;
-use crate::import::dates::{DateKind, IdForm, TimeRange};
+use crate::import::dates::{DateKind, IdForm, Present, TimeRange};
 use crate::import::error::{ImportError, Location, Problem, name_field};
 use crate::import::instruction::{
     Instruction, OriginalIds, compute_repeat_digest, normalize_reference,
@@ -33,7 +33,7 @@ pub struct Message<'a> {
     settlement_day: Option<Date>,
     /// From the group header, or else from the application header.
     creation_day: Option<Date>,
-    now: Timestamp,
+    now: Present,
     totals: ControlTotals,
     /// The ids of the first transactions whose `InstrId` or `TxId` is only `NOTPROVIDED`.
     placeholder_ids: HashSet<TransferId>,
@@ -44,7 +44,7 @@ impl<'a> Message<'a> {
         name: String,
         application_header: &'a ApplicationHeader,
         header: Fields,
-        now: Timestamp,
+        now: Present,
     ) -> Result<Self, Problem> {
         if header.get_text("MsgId").is_empty() {
             return name_field("MsgId", Err(Problem::Missing));
@@ -82,7 +82,8 @@ impl<'a> Message<'a> {
             content: String::new(),
         };
         let id = self.choose_id(uetr, &original);
-        let valid_id = id.as_ref().ok().copied();
+        let valid_id =
+            (id.as_ref().ok().copied()).filter(|_| !self.is_possible_duplicate(&original));
         let payment = match fields.problem.take() {
             Some(error) => Err(error),
             None => (amount.and_then(|money| Ok((money, id?))))
@@ -136,9 +137,7 @@ impl<'a> Message<'a> {
             fields.is_instant || self.header.is_instant || self.application_header.is_instant;
         let date = fields.parse_settlement_date(&self.header, is_instant, self.now)?;
         let settlement_day = fields.parse_day("IntrBkSttlmDt").or(self.settlement_day);
-        if !original.has_uetr {
-            original.content = self.describe_content(&original, settlement_day, fields, &reference);
-        }
+        original.content = self.describe_content(&original, settlement_day, fields, &reference);
         let customers = join_customer_values(fields.iter_customer_values());
         let instruction = Instruction {
             position,
@@ -154,10 +153,16 @@ impl<'a> Message<'a> {
             original,
         };
         Ok(Payment {
+            is_possible_duplicate: self.is_possible_duplicate(&instruction.original),
+            has_settlement_date: settlement_day.is_some(),
             instruction,
             checks,
             accepted_at: (is_instant.then(|| self.read_acceptance_time(fields))).transpose()?,
         })
+    }
+
+    fn is_possible_duplicate(&self, original: &OriginalIds) -> bool {
+        self.application_header.is_possible_duplicate && !original.has_uetr
     }
 
     fn read_acceptance_time(&self, transaction: &Fields) -> Result<Timestamp, Problem> {
@@ -180,9 +185,6 @@ impl<'a> Message<'a> {
             let id = check_assigned(uetr)
                 .and_then(|()| uetr.parse().map_err(|_| Problem::InvalidUuid(uetr.into())));
             return name_field("PmtId/UETR", id);
-        }
-        if self.application_header.is_possible_duplicate {
-            return Err(Problem::UnidentifiedDuplicate);
         }
         let identifiers = [
             ("MsgId", &original.message_id),

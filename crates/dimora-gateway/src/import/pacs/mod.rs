@@ -16,11 +16,10 @@ mod message;
 mod original;
 mod parties;
 mod schema;
+mod statuses;
 mod xml_events;
 
 use std::io::BufRead;
-
-use dimora_types::Timestamp;
 
 use self::application_header::ApplicationHeader;
 use self::envelope::Envelope;
@@ -34,6 +33,7 @@ use self::xml_events::{XmlEvent, XmlEventReader};
 use super::error::{ImportError, Location, Problem, name_field};
 use super::options::ImportOptions;
 use super::transaction::{ExceptionKind, Transaction};
+use crate::import::dates::Present;
 
 const MESSAGE_ROOTS: [(&str, &str, Block); 3] = [
     ("FIToFICstmrCdtTrf", "pacs.008", Block::Pacs008Transaction),
@@ -46,7 +46,7 @@ struct PacsReader<'a, R, F> {
     events: XmlEventReader<R>,
     accept: F,
     input_kind: InputKind,
-    now: Timestamp,
+    now: Present,
     header: ApplicationHeader,
     /// Where `header` is, until a message follows it.
     unused_header: Option<Location>,
@@ -58,7 +58,7 @@ pub fn read_pacs(
     input: impl BufRead,
     options: &ImportOptions,
     input_kind: InputKind,
-    now: Timestamp,
+    now: Present,
     accept: impl FnMut(Transaction) -> Result<(), ImportError>,
 ) -> Result<(), ImportError> {
     let mut reader = PacsReader {

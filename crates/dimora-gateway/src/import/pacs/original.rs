@@ -2,11 +2,15 @@
 
 use dimora_types::{BankId, TransferId};
 
+use super::control_totals::parse_amount;
 use super::fields::Fields;
 use crate::import::error::{Problem, name_field};
 use crate::import::instruction::OriginalIds;
+use crate::import::stated_original::StatedOriginal;
 use crate::import::transaction::{ExceptionKind, LinkedId};
 use crate::message_id::parse_message_id;
+
+const AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
 
 pub struct Original {
     pub id: TransferId,
@@ -27,12 +31,7 @@ pub fn find_original(
     let is_named =
         |it: &ExceptionKind| (it.message_type()).eq_ignore_ascii_case(ids.get_message_type());
     let named_payment = find_named_payment(fields, ids)?;
-    // In a return, `ClrSysRef` is the return's own reference.
-    let reference_path = match kind {
-        ExceptionKind::Decision | ExceptionKind::StatusRequest => "ClrSysRef",
-        _ => "OrgnlClrSysRef",
-    };
-    let reference = fields.get_text(reference_path).parse().ok();
+    let reference = fields.get_text(get_reference_path(kind)).parse().ok();
     let Some(named_kind) = ExceptionKind::ALL.into_iter().find(is_named) else {
         let can_derive = !ids.message_id.is_empty()
             && !ids.message_name.is_empty()
@@ -86,18 +85,59 @@ fn find_named_payment(
     fields: &Fields,
     ids: &OriginalIds,
 ) -> Result<Option<(TransferId, Option<BankId>)>, Problem> {
-    let uetr = match fields.get_text("OrgnlUETR") {
-        "" => None,
+    let uetr = parse_uetr(fields)?;
+    Ok(match parse_message_id(&ids.message_id) {
+        Some(key) => Some((key.id, Some(key.payer))),
+        None => uetr.map(|id| (id, None)),
+    })
+}
+
+fn parse_uetr(fields: &Fields) -> Result<Option<TransferId>, Problem> {
+    match fields.get_text("OrgnlUETR") {
+        "" => Ok(None),
         text => {
             let id = text.parse().map_err(|_| Problem::InvalidUuid(text.into()));
-            Some(name_field("OrgnlUETR", id)?)
+            name_field("OrgnlUETR", id).map(Some)
         }
-    };
-    match parse_message_id(&ids.message_id) {
-        Some(key) if uetr.is_some_and(|id| id != key.id) => {
-            Err(Problem::TwoOriginals(ids.message_id.clone()))
-        }
-        Some(key) => Ok(Some((key.id, Some(key.payer)))),
-        None => Ok(uetr.map(|id| (id, None))),
     }
+}
+
+/// In a return, `ClrSysRef` is the return's own reference.
+fn get_reference_path(kind: ExceptionKind) -> &'static str {
+    match kind {
+        ExceptionKind::Decision | ExceptionKind::StatusRequest => "ClrSysRef",
+        _ => "OrgnlClrSysRef",
+    }
+}
+
+/// Collects what the transaction `fields` and its `group` say about their original. The other
+/// arguments are those of [`find_original`].
+pub fn read_stated_original(
+    kind: ExceptionKind,
+    fields: &Fields,
+    group: &Fields,
+    ids: &OriginalIds,
+) -> Result<StatedOriginal, Problem> {
+    let read_amount = |path| {
+        let field = fields.get_field(path)?;
+        let text = format!(
+            "{} {}",
+            field.text,
+            field.currency.as_deref().unwrap_or_default()
+        );
+        Some((path, text, parse_amount(field).ok()))
+    };
+    // Only a delivered message is known to have exactly one payment.
+    let is_delivered = parse_message_id(&ids.message_id).is_some();
+    let read_total = |path| Some(group.get_field(path).filter(|_| is_delivered)?.text.clone());
+    let reference_path = get_reference_path(kind);
+    let reference = fields.get_text(reference_path).parse().ok();
+    Ok(StatedOriginal {
+        uetr: parse_uetr(fields)?,
+        clearing_reference: reference.map(|id| (reference_path, id)),
+        identifiers: ids.list_identifiers().map(str::to_owned),
+        amounts: (AMOUNT_PATHS.into_iter().filter_map(read_amount)).collect(),
+        control_sum: read_total("OrgnlCtrlSum"),
+        transaction_count: read_total("OrgnlNbOfTxs"),
+    })
 }

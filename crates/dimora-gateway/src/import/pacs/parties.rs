@@ -99,10 +99,10 @@ impl<'a> Blocks<'a> {
     }
 
     /// Returns the addresses of a message about earlier payments, and the checks that this bank
-    /// sends it. `fallback` is the agent of the original that stands in for an address.
+    /// sends it. `fallback` stands in for a missing address.
     pub fn find_receivers(
         &self,
-        fallback: &'static str,
+        fallback: Option<&'static str>,
     ) -> Result<(Vec<Receiver>, Vec<AgentCheck>), Problem> {
         let mut checks = Vec::new();
         for name in [
@@ -128,7 +128,7 @@ impl<'a> Blocks<'a> {
         ];
         let mut agents: Vec<_> = names.iter().filter_map(|it| self.get_agent(it)).collect();
         if agents.is_empty() {
-            agents.extend(self.get_agent(fallback));
+            agents.extend(fallback.and_then(|name| self.get_agent(name)));
         }
         agents.extend(self.get_agent("AppHdr/To/FIId"));
         let mut receivers = Vec::new();

@@ -218,23 +218,25 @@ fn get_exception_rule(path: &[&str]) -> Option<Rule> {
             "Id" | "RtrId" | "StsId" | "StsReqId" | "CxlId" | "CxlStsId" | "OrgnlMsgId" | "OrgnlMsgNmId"
             | "OrgnlInstrId" | "OrgnlEndToEndId" | "OrgnlTxId" | "OrgnlUETR" | "OrgnlClrSysRef"
             | "ClrSysRef" | "RtrdIntrBkSttlmAmt" | "TtlRtrdIntrBkSttlmAmt" | "GrpSts" | "TxSts"
-            | "TxCxlSts" | "GrpCxlSts" | "Conf" | "OrgnlIntrBkSttlmAmt",
+            | "TxCxlSts" | "GrpCxlSts" | "Conf" | "OrgnlIntrBkSttlmAmt" | "OrgnlNbOfTxs" | "OrgnlCtrlSum",
         ]
+        | ["OrgnlTxRef", "IntrBkSttlmAmt"]
         | ["OrgnlGrpInf", "OrgnlMsgId" | "OrgnlMsgNmId"] => Rule::Value,
         ["RtrRsnInf" | "StsRsnInf" | "CxlRsnInf" | "CxlStsRsnInf", "Rsn", "Cd" | "Prtry"] => {
             Rule::JoinedValue
         }
+        ["NbOfTxsPerSts", "DtldNbOfTxs" | "DtldSts"] => Rule::JoinedValue,
         // In a transaction of camt.056 they are agents, and elsewhere a choice.
         ["Assgnr" | "Assgne", "FinInstnId"] => Rule::Agent,
         ["Assgnr" | "Assgne", "FinInstnId", ..] => return get_agent_rule(&path[1..]),
-        ["Assgnr" | "Assgne", "Agt", rest @ ..] | ["OrgnlTxRef", "DbtrAgt" | "CdtrAgt", rest @ ..] => {
+        ["Assgnr" | "Assgne", "Agt", rest @ ..] | ["OrgnlTxRef", "CdtrAgt", rest @ ..] => {
             return get_agent_rule(rest);
         }
         ["GrpRtr" | "GrpCxl"] => Rule::Code(&["false", "0"], "each transaction must be listed"),
         ["SttlmTmIndctn", ..] => Rule::Refused("it says that the amount has already settled"),
         [
             "Assgnr" | "Assgne" | "OrgnlGrpInf" | "OrgnlTxRef" | "RtrRsnInf" | "StsRsnInf" | "CxlRsnInf"
-            | "CxlStsRsnInf" | "Authstn" | "OrgnlCreDtTm" | "OrgnlNbOfTxs" | "OrgnlCtrlSum"
+            | "CxlStsRsnInf" | "Authstn" | "OrgnlCreDtTm"
             | "NbOfTxsPerSts" | "NbOfTxsPerCxlSts" | "GrpCxlId" | "OrgnlGrpCxlId"
             | "OrgnlIntrBkSttlmDt" | "SttlmPrty" | "RtrdInstdAmt" | "XchgRate"
             | "CompstnAmt" | "ChrgBr" | "ChrgsInf" | "RtrChain" | "AccptncDtTm" | "FctvIntrBkSttlmDt"

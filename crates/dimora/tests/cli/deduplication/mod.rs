@@ -1,6 +1,7 @@
 //! A payment that is sent again is paid once, through every interface.
 
 mod earlier_rule_versions;
+mod identity;
 pub mod repeats;
 mod reused_ids;
 pub mod similar_ids;

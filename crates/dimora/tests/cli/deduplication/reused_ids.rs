@@ -40,9 +40,9 @@ fn row_with_a_settlement_day_is_a_duplicate_of_a_transfer_without_one() {
 fn transaction_with_another_settlement_day_is_a_conflict() {
     let fixture = Fixture::start_cluster(4);
     let uetr = format!("<UETR>{}</UETR></PmtId>", format_id(1));
-    for end_of_ids in ["</PmtId>", &uetr] {
+    for (id, end_of_ids) in [("E1", "</PmtId>"), ("E2", &uetr)] {
         let import = |day_count| {
-            let message = build_message("M1", &format_past_date(day_count), &[("E1", "Ann")]);
+            let message = build_message("M1", &format_past_date(day_count), &[(id, "Ann")]);
             fixture.write_file("message.xml", &message.replace("</PmtId>", end_of_ids));
             fixture.run_as_bank(1, "transfer import message.xml")
         };

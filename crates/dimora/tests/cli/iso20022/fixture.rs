@@ -1,6 +1,7 @@
 //! Builds ISO 20022 messages, and reads those of a gateway.
 //!
-//! If `ISO20022_SCHEMA_DIRECTORY` names the official XSD files, `xmllint` validates each that is read.
+//! If `ISO20022_SCHEMA_DIRECTORY` names a directory of official XSD files, `xmllint` validates each
+//! document whose schema is there.
 
 use std::io::Write as _;
 use std::process::{Command, Stdio};
@@ -21,8 +22,10 @@ pub struct Document(pub String);
 impl Document {
     pub fn new(text: String) -> Self {
         let document = Self(text);
-        if let Ok(directory) = std::env::var("ISO20022_SCHEMA_DIRECTORY") {
-            let schema = format!("{directory}/{}.xsd", document.get_name());
+        if let Ok(directory) = std::env::var("ISO20022_SCHEMA_DIRECTORY")
+            && let schema = format!("{directory}/{}.xsd", document.get_name())
+            && std::fs::exists(&schema).unwrap()
+        {
             let mut command = Command::new("xmllint");
             command.args(["--noout", "--schema", &schema, "-"]);
             let mut process = command.stdin(Stdio::piped()).spawn().unwrap();
@@ -146,6 +149,11 @@ pub fn build_payment(number: u32, payee: &str, other_elements: &str) -> String {
         format_id(number),
         build_agent("CdtrAgt", payee)
     )
+}
+
+/// Returns `payment`, which [`build_payment`] has built with `number`, without its UETR.
+pub fn remove_uetr(payment: &str, number: u32) -> String {
+    payment.replace(&format!("<UETR>{}</UETR>", format_id(number)), "")
 }
 
 pub fn build_pacs008(transactions: &str) -> String {

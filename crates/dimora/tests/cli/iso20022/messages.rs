@@ -36,7 +36,7 @@ fn each_transaction_has_its_own_final_status_and_reaches_the_payee_once() {
         "RJCT RC01",
         "RJCT AM12",
         "RJCT AM04",
-        "RJCT FF01",
+        "PDNG FF01",
         "ACSC",
     ];
     let report = payer.post_message("", &message, 200);

@@ -1,7 +1,5 @@
 //! Checks the cells of a row that are no part of its transfer: each is obeyed, ignored or refused.
 
-use dimora_types::Timestamp;
-
 use super::stop_phrases::is_stop_cell;
 use super::title::states_other_currency;
 use crate::import::agent_check::{AgentCheck, AliasKind, Party};
@@ -9,7 +7,7 @@ use crate::import::csv::decode::rows::Row;
 use crate::import::csv::parse::columns::ColumnKind;
 use crate::import::csv::parse::header::Header;
 use crate::import::date_text::parse_date;
-use crate::import::dates::{DateKind, TimeRange};
+use crate::import::dates::{DateKind, Present, TimeRange};
 use crate::import::error::{Problem, name_field};
 use crate::import::instruction::{Instruction, compute_repeat_digest, is_uuid};
 use crate::import::units::is_currency_unit;
@@ -21,7 +19,7 @@ const FALSE_WORDS: &str = "false no n 0 nein falsch non faux falso nee";
 pub fn read_other_cells(
     row: &Row<'_>,
     header: &Header,
-    now: Timestamp,
+    now: Present,
     instruction: &mut Instruction,
 ) -> Result<Vec<AgentCheck>, Problem> {
     let mut checks = Vec::new();

@@ -13,8 +13,6 @@ pub mod stop_phrases;
 pub mod title;
 mod truncation;
 
-use dimora_types::Timestamp;
-
 use self::cells::read_other_cells;
 use self::enclosed_rows::check_enclosed_rows;
 use self::readings::ReadingChecker;
@@ -29,6 +27,7 @@ use super::decode::rows::Row;
 use super::parse::header::Header;
 use super::parse::payment::parse_payment;
 use crate::import::agent_check::AgentCheck;
+use crate::import::dates::Present;
 use crate::import::error::{ImportError, Location, Problem};
 use crate::import::instruction::Instruction;
 use crate::import::options::ImportOptions;
@@ -37,7 +36,7 @@ use crate::import::options::ImportOptions;
 pub struct Validator<'a> {
     header: &'a Header,
     options: &'a ImportOptions,
-    now: Timestamp,
+    now: Present,
     titles: Titles,
     widths: WidthChecker,
     readings: ReadingChecker,
@@ -47,7 +46,7 @@ pub struct Validator<'a> {
 }
 
 impl<'a> Validator<'a> {
-    pub fn new(header: &'a Header, options: &'a ImportOptions, now: Timestamp) -> Self {
+    pub fn new(header: &'a Header, options: &'a ImportOptions, now: Present) -> Self {
         Self {
             header,
             options,

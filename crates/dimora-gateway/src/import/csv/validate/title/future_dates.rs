@@ -3,13 +3,12 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use dimora_types::Timestamp;
 use jiff::civil::Date;
 use jiff::fmt::strtime;
 use regex::{Captures, Regex};
 
 use crate::import::date_text::{convert_to_date, find_earliest_date};
-use crate::import::dates::{DateKind, TimeRange};
+use crate::import::dates::{DateKind, Present, TimeRange};
 use crate::import::error::Problem;
 use crate::import::units::is_currency_word;
 use crate::import::words::{is_listed, split_words};
@@ -42,11 +41,14 @@ struct TitleDate {
 }
 
 /// `title` is the text of a whole row.
-pub fn has_future_date(title: &str, now: Timestamp) -> bool {
+pub fn has_future_date(title: &str, now: Present) -> bool {
     let title = title.replace(['\'', '’', '"'], " ");
     let title = title.split_whitespace().collect::<Vec<_>>().join(" ");
     let mut dates = list_numeric_dates(&title, now);
-    dates.extend(list_worded_dates(&title, convert_to_date(now)));
+    dates.extend(list_worded_dates(
+        &title,
+        convert_to_date(now.get_due_time()),
+    ));
     dates.sort_by_key(|date| date.range.start);
     // The end of an accounting period that has begun is no execution date.
     let is_period =
@@ -72,8 +74,8 @@ fn has_date_label(cell: &str) -> bool {
     (split_words(cell).iter()).any(|word| is_listed(DATE_LABEL_WORDS, word))
 }
 
-fn list_numeric_dates(title: &str, now: Timestamp) -> Vec<TitleDate> {
-    let today = convert_to_date(now);
+fn list_numeric_dates(title: &str, now: Present) -> Vec<TitleDate> {
+    let today = convert_to_date(now.get_due_time());
     let has_date_label = has_date_label(title);
     let read_date = |word: regex::Match<'_>| {
         let text = word.as_str().trim_end_matches([',', '.']);

@@ -10,8 +10,6 @@ mod tokens;
 mod total_labels;
 mod values;
 
-use dimora_types::Timestamp;
-
 use self::control_totals::ControlTotals;
 use self::future_dates::has_future_date;
 use self::numbers::{StatedTotal, TitleNumbers, TotalKind};
@@ -28,6 +26,7 @@ use crate::import::csv::decode::rows::Row;
 use crate::import::csv::parse::header::Header;
 use crate::import::csv::parse::payment::parse_payment;
 use crate::import::date_text::convert_to_date;
+use crate::import::dates::Present;
 use crate::import::error::{ImportError, Problem};
 use crate::import::instruction::Instruction;
 use crate::import::options::ImportOptions;
@@ -49,10 +48,10 @@ impl Titles {
         row: &Row<'_>,
         header: &Header,
         options: &ImportOptions,
-        now: Timestamp,
+        now: Present,
     ) -> Result<(), Problem> {
         let tokens = split_tokens(row, header.delimiter);
-        let recent_years = MIN_TITLE_YEAR..=convert_to_date(now).year() + 1;
+        let recent_years = MIN_TITLE_YEAR..=convert_to_date(now.time).year() + 1;
         let mut totals = TitleNumbers {
             tokens: &tokens,
             recent_years,

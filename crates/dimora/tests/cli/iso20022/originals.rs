@@ -1,0 +1,228 @@
+//! Everything that a message states about an earlier payment is compared with that payment.
+
+use dimora_client::read_wall_clock;
+use dimora_gateway::time::format_time;
+use serde_json::json;
+
+use crate::fixture::{Fixture, format_id, wait_until};
+use crate::gateway::fixture::Gateway;
+use crate::import::dates::start_cluster_with_short_id_window;
+use crate::iso20022::fixture::*;
+
+fn build_answer(id: &str, original: &str) -> String {
+    build_recall_answer(&format!(
+        "<Sts><Conf>RJCR</Conf></Sts><CxlDtls><TxInfAndSts><CxlStsId>{id}</CxlStsId>{original}</TxInfAndSts></CxlDtls>"
+    ))
+}
+
+fn build_decisions(content: &str) -> String {
+    build_pacs("pacs.002.001.10", "FIToFIPmtStsRpt", content)
+}
+
+fn quote_amount(currency: &str, amount: &str) -> String {
+    format!("<OrgnlTxRef><IntrBkSttlmAmt Ccy='{currency}'>{amount}</IntrBkSttlmAmt></OrgnlTxRef>")
+}
+
+#[test]
+fn every_stated_difference_refuses_every_kind_of_message() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    // It has delivered nothing, so it reads each original from the ledger.
+    let other_payee = Gateway::start(&fixture, 2);
+    let payment = build_payment(1, PAYEE, INSTANT).replace("<UETR>", "<TxId>T1</TxId><UETR>");
+    assert_eq!(payer.send_transaction(&build_pacs008(&payment)), "ACSP");
+    let (delivered, _) = payee.watch_messages("").next().unwrap();
+    // The original is many pages from the end of the account.
+    let transfers = (100..1500).map(
+        |it| json!({"id": format_id(it), "payee": "bank-2", "amount": "1", "currency": "EUR"}),
+    );
+    payer.post_json(
+        "/v1/bulk-transfers",
+        &json!({"transfers": Vec::from_iter(transfers)}),
+        200,
+    );
+
+    let group = build_original_group(&delivered);
+    let differences = [
+        "<OrgnlEndToEndId>E2</OrgnlEndToEndId>".to_owned(),
+        "<OrgnlTxId>T2</OrgnlTxId>".into(),
+        "<OrgnlInstrId>I1</OrgnlInstrId>".into(),
+        format_uetr(2),
+        format!(
+            "<ClrSysRef>{0}</ClrSysRef><OrgnlClrSysRef>{0}</OrgnlClrSysRef>",
+            format_id(2)
+        ),
+        "<OrgnlIntrBkSttlmAmt Ccy='EUR'>11</OrgnlIntrBkSttlmAmt>".into(),
+        quote_amount("EUR", "10.01"),
+        quote_amount("USD", "10"),
+    ];
+    let correct = format!(
+        "{group}<OrgnlInstrId>NOTPROVIDED</OrgnlInstrId><OrgnlEndToEndId>E1</OrgnlEndToEndId>\
+         <OrgnlTxId>T1</OrgnlTxId>{}<ClrSysRef>{}</ClrSysRef>{}",
+        format_uetr(1),
+        delivered.get_text("ClrSysRef"),
+        quote_amount("EUR", "10.0")
+    );
+    for original in differences.iter().map(|it| group.clone() + it) {
+        for gateway in [&payee, &other_payee] {
+            for message in [
+                build_decision(&original, "ACCP", ""),
+                build_status_request(&original),
+            ] {
+                assert_eq!(gateway.send_transaction(&message), "PDNG NOOR", "{message}");
+            }
+        }
+    }
+    assert_eq!(
+        payee.send_transaction(&build_status_request(&correct)),
+        "ACSP"
+    );
+    assert_eq!(
+        other_payee.send_transaction(&build_decision(&correct, "ACCP", "")),
+        "ACSC"
+    );
+    for (index, difference) in differences.iter().enumerate() {
+        let (id, original) = (format!("X{index}"), group.clone() + difference);
+        let recall = build_recall(&original).replace("C1", &id);
+        for (gateway, message) in [
+            (&payer, recall),
+            (&payee, build_answer(&id, &original)),
+            (&other_payee, build_return(&id, &original, "1")),
+        ] {
+            assert_eq!(gateway.send_transaction(&message), "RJCT NOOR", "{message}");
+        }
+    }
+    let to_other_bank = build_recall(&format_uetr(1)).replace(PAYEE, "DIMOZZ03");
+    assert_eq!(payer.send_transaction(&to_other_bank), "RJCT NOOR");
+    assert_eq!(payer.send_transaction(&build_recall(&correct)), "ACTC");
+    assert_eq!(
+        other_payee.send_transaction(&build_answer("S1", &correct)),
+        "ACTC"
+    );
+    assert_eq!(
+        other_payee.send_transaction(&build_return("R1", &correct, "1")),
+        "ACSC"
+    );
+    assert_eq!(fixture.get_balance(2), "1001409.00");
+}
+
+#[test]
+fn contradicting_statuses_decide_nothing_and_spare_the_other_transactions() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let mut feed = payee.watch_messages("");
+    let [first, second] = [1, 2].map(|number| {
+        let payment = build_pacs008(&build_payment(number, PAYEE, INSTANT));
+        assert_eq!(payer.send_transaction(&payment), "ACSP");
+        build_original_group(&feed.next().unwrap().0)
+    });
+    let reason = "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>";
+    let counts =
+        "<NbOfTxsPerSts><DtldNbOfTxs>1</DtldNbOfTxs><DtldSts>RJCT</DtldSts></NbOfTxsPerSts>";
+    let accept = "<TxSts>ACCP</TxSts>";
+    for (group, transaction, expected) in [
+        ("<GrpSts>RJCT</GrpSts>", accept, "PDNG FF01"),
+        ("<GrpSts>ACCP</GrpSts>", "<TxSts>RJCT</TxSts>", "PDNG FF01"),
+        ("<GrpSts>ACCP</GrpSts>", reason, "PDNG FF01"),
+        (reason, accept, "PDNG FF01"),
+        (counts, accept, "PDNG FF01"),
+        ("<OrgnlNbOfTxs>2</OrgnlNbOfTxs>", accept, "PDNG NOOR"),
+        ("<OrgnlCtrlSum>20</OrgnlCtrlSum>", accept, "PDNG NOOR"),
+    ] {
+        let group = first.replace("</OrgnlGrpInf>", &format!("{group}</OrgnlGrpInf>"));
+        let group = group.replace("OrgnlGrpInf", "OrgnlGrpInfAndSts");
+        let message = build_decisions(&format!("{group}<TxInfAndSts>{transaction}</TxInfAndSts>"));
+        assert_eq!(payee.send_transaction(&message), expected, "{message}");
+    }
+    let decisions =
+        [(&first, "ACCP"), (&second, "ACCP"), (&first, "RJCT")].map(|(original, code)| {
+            format!("<TxInfAndSts>{original}<TxSts>{code}</TxSts></TxInfAndSts>")
+        });
+    let report = payee.post_message("", &build_decisions(&decisions.concat()), 200);
+    assert_eq!(report.list_statuses(), ["PDNG FF01", "ACSC", "PDNG FF01"]);
+    assert_eq!(
+        payee.send_transaction(&build_status_request(&first)),
+        "ACSP"
+    );
+    let answer = build_answer("S1", &(second + "<TxCxlSts>ACCR</TxCxlSts>"));
+    assert_eq!(payee.send_transaction(&answer), "RJCT FF01");
+}
+
+#[test]
+fn nothing_that_an_answer_quotes_from_the_payer_makes_it_fail() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let mut feed = payee.watch_messages("");
+    let foreign_agent = "<DbtrAgt><FinInstnId><ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId>\
+        <MmbId>1</MmbId></ClrSysMmbId></FinInstnId></DbtrAgt>";
+    let long_text = format!(
+        "<RmtInf>{}</RmtInf>",
+        format!("<Ustrd>{}</Ustrd>", "x".repeat(140)).repeat(30)
+    );
+    let quotations = [
+        build_agent("DbtrAgt", "DIMOZZ03"),
+        foreign_agent.into(),
+        long_text,
+    ];
+    for (number, quotation) in (1..).zip(quotations) {
+        let payment = build_pacs008(&build_payment(number, PAYEE, INSTANT));
+        assert_eq!(payer.send_transaction(&payment), "ACSP");
+        let (delivered, _) = feed
+            .find(|it| it.0.get_name().starts_with("pacs.008"))
+            .unwrap();
+        let original = format!(
+            "{}<OrgnlTxRef>{quotation}</OrgnlTxRef>",
+            build_original_group(&delivered)
+        );
+        assert_eq!(
+            payee.send_transaction(&build_decision(&original, "ACCP", "")),
+            "ACSC"
+        );
+        assert_eq!(
+            payee.send_transaction(&build_return("R1", &original, "1")),
+            "ACSC"
+        );
+    }
+    // The payer chose that agent, so it must not select another bank's payment.
+    let original = format!(
+        "{}<OrgnlTxRef>{}</OrgnlTxRef>",
+        format_uetr(1),
+        build_agent("DbtrAgt", PAYER)
+    );
+    payee.expect_refusal(&build_return("R2", &original, "1"), "InstdAgt");
+}
+
+#[test]
+fn payment_that_reuses_an_id_never_confirms_the_expired_one() {
+    let fixture = start_cluster_with_short_id_window();
+    let payer =
+        Gateway::start_with_options(&fixture, "--key banks/bank-1.key --instant-timeout 10s");
+    let [payee, other_payee] = [2, 2].map(|number| Gateway::start(&fixture, number));
+    // A date ahead keeps a payment inside so short a window on a slow machine.
+    let format_date =
+        || format_time(read_wall_clock().saturating_add(std::time::Duration::from_secs(10)));
+    let send = |amount: &str, is_instant: bool, expected_status| {
+        let body = json!({"id": format_id(1), "payee": "bank-2", "amount": amount, "currency": "EUR",
+            "is_instant": is_instant, "created_at": format_date()});
+        payer.post_json("/v1/transfers", &body, expected_status)
+    };
+    send("900", true, 202);
+    let (delivered, _) = payee.watch_messages("").next().unwrap();
+    let path = format!("/v1/transfers/{}", format_id(1));
+    wait_until("the id has left the window", || {
+        payer.send_request("GET", &path, &[], "").status() == 404
+    });
+    send("0.01", false, 200);
+    let group = build_original_group(&delivered);
+    for (gateway, original) in [
+        (&payee, group.clone()),
+        (&other_payee, group + &quote_amount("EUR", "900")),
+    ] {
+        for message in [
+            build_decision(&original, "ACCP", ""),
+            build_status_request(&original),
+        ] {
+            assert_eq!(gateway.send_transaction(&message), "PDNG NOOR");
+        }
+    }
+}
