@@ -41,6 +41,7 @@ mod context;
 mod cursor;
 mod details;
 mod entry_tail;
+mod era_check;
 mod error;
 mod feed;
 mod forks;

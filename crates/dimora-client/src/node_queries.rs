@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use dimora_dispatch::NodeFailure;
 use dimora_types::{
-    Answer, Attestation, Evidence, LinkStatus, NodeId, NodeQuery, ReplicaStatus, Signed, Timestamp,
-    View,
+    Answer, Attestation, ClusterUpdate, Evidence, LinkStatus, NodeId, NodeQuery, ReplicaStatus,
+    Signed, Timestamp, View,
 };
 use tokio::sync::oneshot;
 
@@ -46,6 +46,22 @@ impl Client {
     pub async fn get_barred_nodes(&self, node: NodeId) -> Result<Vec<NodeId>, NodeFailure> {
         match self.query_node(node, NodeQuery::BarredNodes).await? {
             Answer::BarredNodes(nodes) => Ok(nodes),
+            _ => Err(build_answer_failure()),
+        }
+    }
+
+    /// Returns a page of the unverified updates that `node` has after `after_sequence`.
+    pub(crate) async fn get_updates(
+        &self,
+        node: NodeId,
+        after_sequence: u64,
+    ) -> Result<Vec<ClusterUpdate>, NodeFailure> {
+        let query = NodeQuery::Updates {
+            after_sequence,
+            includes_pending: false,
+        };
+        match self.query_node(node, query).await? {
+            Answer::Updates(updates) => Ok(updates),
             _ => Err(build_answer_failure()),
         }
     }

@@ -1,10 +1,11 @@
 //! Fetches the updates of a cluster file from a node, even if the file lacks that node's new key.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use dimora_types::{
-    Answer, Attestation, ClientMessage, ClusterUpdate, MAX_CLIENT_MESSAGE_BYTES, NodeMessage,
-    NodeQuery, Signed, View,
+    Answer, Attestation, ClientMessage, ClusterFile, ClusterUpdate, EraSearch,
+    MAX_CLIENT_MESSAGE_BYTES, NodeMessage, NodeQuery, Signed, View,
 };
 
 use crate::addresses::race_attempts;
@@ -61,6 +62,22 @@ impl UpdateSource {
             Some(Answer::Updates(updates)) => Some(updates),
             _ => None,
         })
+    }
+
+    /// Returns the unverified start of an era that the server has, and that `cluster` has passed over.
+    pub async fn find_unknown_era(
+        &mut self,
+        cluster: &ClusterFile,
+    ) -> Result<Option<ClusterUpdate>, TransportError> {
+        let Some(mut search) = EraSearch::new(cluster) else {
+            return Ok(None);
+        };
+        loop {
+            let page = self.fetch_page(search.get_after_sequence(), false).await?;
+            if let ControlFlow::Break(update) = search.add_page(page) {
+                return Ok(update);
+            }
+        }
     }
 
     /// Returns the server's last update once it has verified `updates`, or `None` if it refuses.

@@ -166,6 +166,12 @@ impl UpdateService {
                 result = self.retry_exchange(peer) => result.map(|()| true)?,
             };
             self.publish_updates()?;
+            if is_exchanged && is_missing(&status.borrow().clone()) {
+                let search = timeout(DISTANT_EXCHANGE_TIMEOUT, self.find_skipped_era(peer));
+                if let Ok(Some(era)) = search.await {
+                    return Err(NodeError::EraEnded(era));
+                }
+            }
             let is_idle = is_exchanged && !self.is_waiting();
             let wait_for_turn = async {
                 sleep(delay).await;
@@ -178,6 +184,17 @@ impl UpdateService {
                 () = wait_for_turn => MAX_POLL_DELAY.min(2 * delay),
             };
         }
+    }
+
+    /// Returns the era that has ended this node's, if it has rolled back an update that this node has.
+    async fn find_skipped_era(&self, peer: NodeId) -> Option<u32> {
+        let cluster = self.log.lock().cluster().clone();
+        if cluster.chain().last_sequence() == cluster.committee().era().sequence {
+            return None;
+        }
+        let endpoints = self.context.list_endpoints(peer);
+        let mut source = UpdateSource::connect(&self.dialer, &endpoints).await.ok()?;
+        cluster.verify_era_end(&source.find_unknown_era(&cluster).await.ok()??)
     }
 
     /// Runs short exchanges beside an unfinished one, until one succeeds. That one may have a long

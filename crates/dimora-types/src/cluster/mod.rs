@@ -158,10 +158,19 @@ impl ClusterFile {
             proven.apply_update(update, &replaced_keys)?;
         }
         let mut claimed = proven.clone();
-        let unproven_updates = self.unproven_updates().iter();
-        let remaining = unproven_updates.filter(|update| claimed.apply_unproven(update).is_ok());
-        // A receipt in the tail is unchecked, so it must not come to follow the proven updates.
-        let remaining = remaining.map(|update| update.command.clone().into());
+        let mut remaining: Vec<ClusterUpdate> = Vec::new();
+        for update in self.unproven_updates() {
+            // A receipt in the tail is unchecked, so it must not come to follow the proven updates. An era
+            // needs its receipt, and stays only behind an update without one.
+            let is_era = update.command.action.as_era_record().is_some();
+            let update = match is_era && !remaining.is_empty() {
+                true => update.clone(),
+                false => update.command.clone().into(),
+            };
+            if claimed.apply_unproven(&update).is_ok() {
+                remaining.push(update);
+            }
+        }
         let all_updates = self
             .updates()
             .iter()

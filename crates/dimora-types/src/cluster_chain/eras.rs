@@ -58,7 +58,10 @@ impl UpdateChain {
             "it omits an update that this cluster file has, or follows one that it lacks",
         ))?;
         let mut directory = Directory::clone(&self.directory);
-        for command in commands[known_count..].iter().chain([command]) {
+        // A record that omits a lost era's record still repeats the changes of members before that era.
+        let unknown =
+            (commands[known_count..].iter()).filter(|it| it.sequence > self.era().sequence);
+        for command in unknown.chain([command]) {
             // Applying a whole batch would copy `directory`, which an error discards anyway.
             let action = command.action.renumber_new_banks(directory.next_bank_id());
             action.try_for_each_action(|action| directory.apply_action(action))?;

@@ -158,8 +158,8 @@ impl UpdateChain {
         update: &ClusterUpdate,
     ) -> Result<(), ClusterFileError> {
         if update.command.action.as_era_record().is_some() {
-            let cause = UpdateError::InvalidEra("it or an earlier update has no receipt");
-            return Err(build_update_error(update, cause));
+            // Its receipt depends on no earlier one.
+            return self.apply_update(update, &[]);
         }
         self.apply_command(&update.command)
             .map_err(|cause| build_update_error(update, cause.into()))

@@ -59,7 +59,7 @@ impl Committee {
     }
 
     /// Returns the present keys with the eras up to `index`.
-    pub(crate) fn at_era(&self, index: usize) -> Cow<'_, Self> {
+    pub fn at_era(&self, index: usize) -> Cow<'_, Self> {
         let mut committee = Cow::Borrowed(self);
         if index + 1 < self.eras.len() {
             committee.to_mut().eras.truncate(index + 1);

@@ -6,12 +6,14 @@
 
 mod committee;
 mod sealed_commands;
+mod search;
 mod start;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::sealed_commands::{SealedCommands, SealingKey};
+pub use self::search::EraSearch;
 use crate::cut::Cut;
 use crate::encoding::decode_list;
 use crate::hash::{Digest, Tip};

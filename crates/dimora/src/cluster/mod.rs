@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use dimora_client::ClusterContext;
+use dimora_client::{ClientError, ClusterContext, NodeFailure};
 use dimora_types::{ClusterFile, EraRecord};
 use serde_json::json;
 
@@ -88,6 +88,14 @@ impl UpdateOptions {
         let cluster = ClusterFile::clone(&client.cluster());
         // Even one node's updates are proven, and they may hold the other nodes' addresses.
         store_updates(&cluster, path)?;
+        let has_invalid_updates = |error: &ClientError| match error {
+            ClientError::NoQuorum { failures } => (failures.0.iter())
+                .any(|(_, failure)| matches!(failure, NodeFailure::Misbehaving(_))),
+            _ => false,
+        };
+        if result.as_ref().err().is_none_or(has_invalid_updates) {
+            client.check_era().await?;
+        }
         result?;
         if let Some(first) = cluster.unproven_updates().first() {
             return Err(ExitStatus::Unknown.into_error(format!(
