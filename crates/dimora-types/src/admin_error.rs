@@ -110,6 +110,11 @@ pub enum AdminError {
          `resume-bank --debits-only`, or resume-debits in a batch"
     )]
     OnlyDebitsSuspended(BankId),
+    #[error(
+        "a resumption has repeated only this batch's changes of members, and rolled back its actions \
+         on accounts"
+    )]
+    PartlyRepeatedBatch,
 }
 
 fn decode_batch_cause(reader: &mut impl io::Read) -> io::Result<Box<AdminError>> {

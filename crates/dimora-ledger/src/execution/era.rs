@@ -4,7 +4,8 @@
 //! The operators' signatures on the record cover them.
 
 use dimora_types::{
-    AdminError, Digest, Era, LedgerEvent, RuleVersion, SealingKey, SignedCommand, hash_value,
+    AdminError, Digest, Era, Height, LedgerEvent, RuleVersion, SealingKey, SignedCommand,
+    hash_value,
 };
 
 use super::Execution;
@@ -27,17 +28,29 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     fn start_era(&mut self, era: &Era) {
-        // Both hold what was signed in the era that has ended.
+        // They hold what was signed in the era that has ended.
         self.ledger.tallies.get_mut().clear();
-        self.ledger.guards.get_mut().early_commands.clear();
         self.is_starting_era = true;
         let sealing_key = self.ledger.derive_sealing_key(era);
         // A node confirms no record whose sealed commands do not open.
-        let commands = (era.record.open_commands(sealing_key.as_ref()))
+        let mut commands = (era.record.open_commands(sealing_key.as_ref()))
             .unwrap_or_else(|| era.record.list_commands().collect());
-        for command in commands.into_iter().chain([era.to_command()]) {
+        commands.push(era.to_command());
+        if self.ledger.rules().keeps_commands_across_eras {
+            self.add_lost_records(era, &mut commands);
+            // Only a record that an earlier release has planned can use such a number again.
+            let early_commands = &mut self.ledger.guards.get_mut().early_commands;
+            for command in &commands {
+                early_commands.remove(&command.sequence);
+            }
+        } else {
+            self.ledger.guards.get_mut().early_commands.clear();
+        }
+        for command in commands {
             // Nobody has supplied these commands, and their numbers must not be used again.
-            for skipped in self.ledger.get_next_sequence()..command.sequence {
+            while let skipped = self.ledger.get_next_sequence()
+                && skipped < command.sequence
+            {
                 self.record_command(skipped, Digest::default(), Err(AdminError::SkippedByEra));
             }
             if command.sequence == self.ledger.get_next_sequence() {
@@ -51,10 +64,26 @@ impl<S: LedgerStore> Execution<'_, S> {
         }
     }
 
+    /// Adds the starts of the eras before `era` that this ledger lacks, since a record may omit them. Every
+    /// cluster file with `era` has them.
+    fn add_lost_records(&self, era: &Era, commands: &mut Vec<SignedCommand>) {
+        let eras = self.ledger.cluster.committee().eras();
+        let find_previous = |era: &Era| eras.iter().find(|it| it.id == era.record.previous);
+        let lost = std::iter::successors(find_previous(era), |era| find_previous(era))
+            .take_while(|era| era.sequence >= self.ledger.get_next_sequence());
+        commands.extend(lost.map(|era| era.to_command()));
+        commands.sort_by_key(|command| command.sequence);
+        commands.dedup_by_key(|command| command.sequence);
+    }
+
     fn execute_era_command(&mut self, command: SignedCommand) {
         let next_bank_id = self.ledger.directory().next_bank_id();
         let action = command.action.renumber_new_banks(next_bank_id);
-        let result = (self.apply_action(command.sequence, &action)).map(|()| self.ledger.height);
+        let mut result =
+            (self.apply_action(command.sequence, &action)).map(|()| self.ledger.height);
+        if action.is_redacted() && self.ledger.rules().keeps_commands_across_eras {
+            result = result.and(Err(AdminError::PartlyRepeatedBatch));
+        }
         self.record_command(command.sequence, command.compute_digest(), result.clone());
         let event = LedgerEvent::EraCommand {
             command: command.into(),
@@ -74,6 +103,17 @@ impl Ledger {
             "dimora/state-secret/1",
             &(sealer.state_hash, sealer.part_digests),
         )
+    }
+
+    /// Returns the digest and the result of the command that has used up the number `sequence`.
+    pub fn find_command_result(
+        &self,
+        sequence: u64,
+    ) -> Option<(Digest, Result<Height, AdminError>)> {
+        let index = usize::try_from(sequence.checked_sub(1)?).ok()?;
+        let record =
+            (self.registry.commands.get(index)).or(self.guards.early_commands.get(&sequence))?;
+        Some((record.digest, record.result.clone()))
     }
 
     /// Returns `None` unless `era` has sealed commands, and its base is the last sealed block.

@@ -63,6 +63,9 @@ pub(crate) struct Rules {
     pub keeps_guard_retention: bool,
     /// A pending guard counts only while a reservation holds it.
     pub counts_guard_holders: bool,
+    /// The start of an era keeps the rejections of early commands, executes the records of lost eras from
+    /// the cluster file, and records a redacted batch as repeated in part.
+    pub keeps_commands_across_eras: bool,
 }
 
 const CURRENT: Rules = Rules {
@@ -86,6 +89,7 @@ const CURRENT: Rules = Rules {
     allows_excess_pending: true,
     keeps_guard_retention: true,
     counts_guard_holders: true,
+    keeps_commands_across_eras: true,
 };
 
 impl Rules {

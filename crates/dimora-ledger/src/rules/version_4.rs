@@ -5,5 +5,6 @@ use super::{CURRENT, Rules};
 pub(super) const RULES: Rules = Rules {
     keeps_guard_retention: false,
     counts_guard_holders: false,
+    keeps_commands_across_eras: false,
     ..CURRENT
 };

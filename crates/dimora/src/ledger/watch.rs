@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
 use dimora_client::{Client, ClientConfig, ClientError, DecidedBlock, StreamPosition};
-use dimora_types::{DecidedOutcome, Directory, Height, Refusal};
+use dimora_types::{AdminError, DecidedOutcome, Directory, Height, Refusal};
 use futures::{StreamExt as _, TryStreamExt as _};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -154,14 +154,12 @@ impl Watcher {
 /// The cluster file gets a registration only some time after its block.
 fn register_new_banks(directory: &mut Arc<Directory>, blocks: &[DecidedBlock]) -> Result<()> {
     for outcome in blocks.iter().flat_map(|block| &block.outcomes) {
-        let DecidedOutcome::Command {
-            action,
-            error: None,
-            ..
-        } = outcome
-        else {
+        let DecidedOutcome::Command { action, error, .. } = outcome else {
             continue;
         };
+        if (error.as_deref()).is_some_and(|it| *it != AdminError::PartlyRepeatedBatch) {
+            continue;
+        }
         for bank in action.list_new_banks() {
             if bank.id == directory.next_bank_id() {
                 (Arc::make_mut(directory).register_bank(bank.clone()))
