@@ -137,6 +137,8 @@ class Disaster:
         plan: Json = await product.run_checked(
             *("resume", "plan", *plan_options),
             *(part for path in self.records for part in ("--command", path)),
+            *("--last-command", self.operators.last_sequence),
+            *(f"--omit-command={it}" for it in self.operators.rejected_sequences),
             *("--base", directory / "base", "--output", record),
         )
         print(f"  era {plan['era']} after block {plan['base_height']}", flush=True)

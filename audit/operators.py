@@ -36,6 +36,8 @@ class Operators:
         self.lock = asyncio.Lock()
         """Held from the choice of a sequence number to the command's answer."""
         self.executed_files: list[tuple[float, Path]] = []
+        self.last_sequence = 0
+        self.rejected_sequences: list[int] = []
         self.closed_days: list[str] = []
         self.documents: list[Json] = []
         """Closes with their proofs."""
@@ -64,8 +66,11 @@ class Operators:
             status = result["status"] if isinstance(result, dict) else result
             fields = (created["digest"], time.monotonic(), status, expected_status)
             self.history.commands.append(Command(*fields, actions or []))
+            self.last_sequence = answer["sequence"]
             if status == "executed":
                 self.executed_files.append((time.monotonic(), path))
+            else:
+                self.rejected_sequences.append(answer["sequence"])
 
     async def execute_batch(self, actions: list[Action]) -> None:
         path = self.product.directory / f"actions-{self.random.getrandbits(64)}.csv"

@@ -94,7 +94,7 @@ disaster_ms=$(date +%s%3N)
 for node in 0 1; do
   time_command export dimora resume export --config cluster/node-$node/node.toml --output $node.report
 done
-time_command plan dimora resume plan 0.report 1.report cluster/node-0/data --base base --output record.json
+time_command plan dimora resume plan 0.report 1.report cluster/node-0/data --last-command 0 --base base --output record.json
 dimora admin sign record.json --key $key >/dev/null
 for node in 0 1 2 3; do
   time_command "install on node $node" dimora resume install record.json --base base \

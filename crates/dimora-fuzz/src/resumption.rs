@@ -83,10 +83,12 @@ fn build_report() -> DiskReport {
 
 fn plan_with_report(report: DiskReport, commands: Vec<SignedCommand>) -> Result<Plan, ResumeError> {
     let mut pool = Pool::new(&CLUSTER.file);
-    pool.add_disk(STORE.disk.clone())?;
-    pool.add_report(Some(NodeId(1)), report);
+    pool.add_disk("disk", STORE.disk.clone())?;
+    pool.add_report("report", Some(NodeId(1)), report);
     let options = PlanOptions {
+        last_sequence: Some(commands.iter().map(|it| it.sequence).max().unwrap_or(0)),
         commands,
+        partial_sources: vec!["report".to_owned()],
         new_node_keys: vec![(REKEYED_NODE, derive_new_node_key())],
         store: build_options(),
         ..PlanOptions::default()

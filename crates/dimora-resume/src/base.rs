@@ -57,13 +57,21 @@ impl Pool {
             .into_iter()
             .flatten()
             .filter(|tip| tip.height > anchor.height && !chain.contains(tip));
-        let claimed_height =
-            Some(self.claimed_height).filter(|height| chain.iter().all(|tip| tip.height < *height));
+        let claimed_height = Some(self.claimed_height.max(self.find_published_height()))
+            .filter(|height| chain.iter().all(|tip| tip.height < *height));
         Base {
             unreached_height: (unreached.map(|tip| tip.height).chain(claimed_height)).max(),
             lock_rank: get_rank(highest_lock),
             chain,
         }
+    }
+
+    /// Returns the last block that the cluster file shows: its era's base, or the block of a later update.
+    fn find_published_height(&self) -> Height {
+        let era = self.committee.era();
+        let later = (self.cluster.updates().iter()).filter(|it| it.command.sequence > era.sequence);
+        (later.filter_map(|update| Some(update.receipt.as_ref()?.height)))
+            .fold(era.record.base_height(), Height::max)
     }
 
     fn find_highest_lock(&self, committee: &Committee) -> Option<&Arc<ProposalCertificate>> {

@@ -1,7 +1,11 @@
 //! The causes for which a resumption does not proceed.
 
 use dimora_storage::StorageError;
-use dimora_types::{ClusterFileError, Height, NodeId, PublicKey, UpdateError};
+use dimora_types::{
+    AdminError, ClusterFileError, Height, MAX_ERA_RECORD_BYTES, NodeId, PublicKey, UpdateError,
+};
+
+use crate::refusal::Refusal;
 
 pub(crate) type Result<T> = std::result::Result<T, ResumeError>;
 
@@ -21,16 +25,24 @@ pub enum ResumeError {
     NoState(String),
     #[error("no source holds block {0} of the base's chain; add a backup that has it")]
     MissingBlock(Height),
-    #[error("the data directory ends at block {0}, which is too far behind the base")]
+    #[error("the data directory ends at block {0}, from which the sources do not lead to the base")]
     OutdatedDirectory(Height),
     #[error("the state after block {0} differs from the one that was signed")]
     WrongState(Height),
-    #[error("command {0} lacks the operators' signatures, or another command has its number")]
-    InvalidCommand(u64),
     #[error(
-        "lost command {0} would fail on the base; supply the files of all lost commands that succeeded, and no others"
+        "none of the ledger's blocks can be kept; add a newer source, or pass --accept-revoked-keys if the sources predate a key's revocation and are genuine"
     )]
-    FailedCommand(u64),
+    EmptyBase,
+    #[error("{}", Vec::from_iter(.0.iter().map(Refusal::to_string)).join("\n"))]
+    Refused(Vec<Refusal>),
+    #[error(
+        "lost command {sequence} would fail on the base; supply the files of all lost commands that succeeded, and no others: {cause}"
+    )]
+    FailedCommand { sequence: u64, cause: AdminError },
+    #[error(
+        "with its lost commands the record has {0} bytes, and the limit is {MAX_ERA_RECORD_BYTES}; list some fundings with --omit-command, and sign them anew in the new era"
+    )]
+    OversizedRecord(usize),
     #[error(
         "the members of the cluster file differ from the ledger's; use the newest cluster file, and supply the files of the later commands"
     )]
@@ -62,6 +74,7 @@ impl ResumeError {
             Self::Storage(
                 StorageError::AwaitingRepair(_)
                 | StorageError::IncompleteLog(_)
+                | StorageError::NonEmptyTarget(_)
                 | StorageError::RefusedCopy(_),
             ) => true,
             Self::Storage(error) => error.is_damage(),

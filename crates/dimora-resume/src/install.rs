@@ -5,24 +5,28 @@ use std::sync::Arc;
 use dimora_storage::{Disk, InstalledEra, Owner, Store, StoreOptions, SurvivingCopy};
 use dimora_types::{
     ClusterFile, ClusterUpdate, Era, EraRecord, NodeId, Phase, ReplySignature, SecretKey,
-    SignedCommand, SignedProposal, Tip, UpdateError, admit_proposal, get_rank,
+    SignedCommand, Tip, UpdateError, get_rank,
 };
 
 use crate::commands::check_commands;
 use crate::error::{Result, ResumeError};
+use crate::omissions::is_kept;
 use crate::pool::Pool;
 use crate::report::{DiskReport, MAX_BLOCK_COUNT};
+use crate::state::get_restored_tip;
 
 /// Brings the data directory `target`, which may be empty, to the base of the record in `command`, and
 /// returns the node's signature for the start. After an interruption it can be called again.
+///
+/// `cluster` is the node's, and may have the era already. That of `pool` should end before the era.
 pub fn install_era(
+    cluster: &ClusterFile,
     pool: &Pool,
     command: &SignedCommand,
     target: Arc<dyn Disk>,
     key: &SecretKey,
     options: &StoreOptions,
 ) -> Result<ReplySignature> {
-    let cluster = &pool.cluster;
     let era = Era::from_command(command).ok_or(UpdateError::InvalidEra("it is missing"))?;
     if *cluster.era_id() != era.id {
         // The first check refuses a record that replaces the file's era, in which the node may have run.
@@ -58,9 +62,11 @@ pub fn install_era(
     }
     check_later_data(&copy, &era.record, cluster)?;
     if copy.is_empty {
-        pool.restore_state(&target, era.record.base_tip(), options, |_| false)?;
+        pool.restore_state(&target, era.record.base_tip(), options)?;
     } else {
-        check_distance(pool, &copy, &era.record)?;
+        let last_proposal = copy.read_proposal(*copy.get_heights().end());
+        let tip = last_proposal.map_or(Tip::GENESIS, |proposal| proposal.tip());
+        check_distance(pool, tip, &era.record)?;
     }
     // This precedes the blocks, which the earlier era may never have committed.
     let owner = Owner {
@@ -70,28 +76,30 @@ pub fn install_era(
     };
     let confirmation = InstalledEra::install(target.clone(), cluster, &era, &owner, options)?;
     let mut store = Store::open(target, cluster, options.clone())?;
+    if !copy.is_empty {
+        // Damage can leave the checkpoint beyond the log, and so the ledger beyond the base.
+        check_distance(pool, get_restored_tip(&store), &era.record)?;
+    }
     pool.extend_ledger(&mut store, era.record.base_tip())?;
     store.executor.write_checkpoint()?;
     if store.executor.ledger().state_hash() != era.record.state_hash {
         return Err(ResumeError::WrongState(era.record.base_height()));
     }
     if *cluster.era_id() != era.id {
-        check_commands(&store, cluster, &era)?;
+        check_commands(store.executor.ledger(), cluster, &era)?;
     }
     store.writer.close()?;
     Ok(confirmation)
 }
 
 /// Refuses a directory that the pool's blocks do not extend to the base, or that a restore fills sooner.
-fn check_distance(pool: &Pool, copy: &SurvivingCopy, record: &EraRecord) -> Result<()> {
-    let last_height = *copy.get_heights().end();
-    let tip = (copy.read_proposal(last_height)).map_or(Tip::GENESIS, |proposal| proposal.tip());
-    let is_near = record.base_height().saturating_sub(last_height) <= MAX_BLOCK_COUNT
+fn check_distance(pool: &Pool, tip: Tip, record: &EraRecord) -> Result<()> {
+    let is_near = record.base_height().saturating_sub(tip.height) <= MAX_BLOCK_COUNT
         && (pool.find_complete_chain(tip, record.base_tip(), false))
             .is_some_and(|chain| chain.last() == Some(&record.base_tip()));
     is_near
         .then_some(())
-        .ok_or(ResumeError::OutdatedDirectory(last_height))
+        .ok_or(ResumeError::OutdatedDirectory(tip.height))
 }
 
 /// Refuses a record that omits a block of the log, or a lock that the operators have not seen.
@@ -100,14 +108,11 @@ fn check_later_data(copy: &SurvivingCopy, record: &EraRecord, cluster: &ClusterF
     let locks = DiskReport::read(copy, committee).locks.into_iter();
     let unseen = locks
         .filter(|it| get_rank(Some(it)) > record.lock_rank && it.verify(Phase::Prepare, committee));
-    let is_omitted = |it: &Arc<SignedProposal>| {
-        !record.keeps_block(it.height(), &it.digest()) || admit_proposal(committee, it).is_err()
-    };
     let last_proposal = copy.read_proposal(*copy.get_heights().end());
     match unseen
         .map(|lock| lock.proposal.clone())
         .chain(last_proposal)
-        .find(is_omitted)
+        .find(|proposal| !is_kept(proposal, record, committee))
     {
         Some(proposal) => Err(ResumeError::LaterData {
             height: proposal.height(),

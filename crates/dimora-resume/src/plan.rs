@@ -1,19 +1,21 @@
 //! Writes the record of the next era, and the ledger at its base.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use dimora_storage::{Disk, SurvivingCopy};
+use dimora_ledger::Ledger;
+use dimora_storage::Disk;
 use dimora_types::{
-    AdminAction, Cut, Era, EraRecord, Height, NodeId, SealingKey, SignedCommand, Timestamp, Tip,
+    AdminAction, ClusterFile, Cut, Era, EraRecord, Height, MAX_ERA_RECORD_BYTES, NodeId, PublicKey,
+    SealingKey, SignedCommand, Timestamp, Tip, measure_encoded_len,
 };
 
-use crate::commands::{check_commands, collect_commands, list_skipped_sequences, seal_commands};
+use crate::commands::{check_commands, find_overdraft, list_unpublished_changes, seal_commands};
 use crate::error::{Result, ResumeError};
-use crate::plan_options::PlanOptions;
+use crate::lost_commands::LostCommands;
+use crate::plan_options::{PlanOptions, SequenceSet};
 use crate::pool::{Pool, get_certified_tip};
-use crate::report::find_contiguous_first_height;
+use crate::refusal::Refusal;
 
 pub struct Plan {
     pub era: Era,
@@ -23,20 +25,19 @@ pub struct Plan {
     /// The oldest block in the base's directory.
     pub first_height: Height,
     pub base_time: Timestamp,
-    /// A height above the base that a certificate or a lock names, and whose data no source has.
+    /// A height above the base that a certificate, a lock or the cluster file names.
     pub unreached_height: Option<Height>,
-    /// The numbers before the last repeated command whose commands neither the base nor the record holds.
-    pub skipped_sequences: Vec<RangeInclusive<u64>>,
+    /// The lost numbers that the era skips, or of which it repeats only the changes of members.
+    pub omitted_sequences: SequenceSet,
 }
 
 /// Selects the base, and builds its ledger in the empty `target`, from which nodes can install it.
 pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Result<Plan> {
     let (cluster, current) = (&pool.cluster, pool.cluster.committee().era());
-    let mut node_keys: Vec<_> = cluster.nodes().iter().map(|node| node.public_key).collect();
-    for &(node, key) in &options.new_node_keys {
-        *node_keys
-            .get_mut(node.index())
-            .ok_or(ResumeError::UnknownNode(node))? = key;
+    let node_count = cluster.nodes().len();
+    let mut rekeyed_nodes = options.new_node_keys.iter().map(|(node, _)| *node);
+    if let Some(node) = rekeyed_nodes.find(|node| node.index() >= node_count) {
+        return Err(ResumeError::UnknownNode(node));
     }
     let certified = pool
         .certificates
@@ -44,32 +45,31 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
         .next_back()
         .map_or(Tip::GENESIS, |it| get_certified_tip(it));
     let current_nodes = pool.list_current_nodes();
-    let is_held_by_node = |copy: &SurvivingCopy| {
-        let first_height = find_contiguous_first_height(copy);
-        pool.reports.iter().any(|(node, report)| {
-            node.is_some_and(|node| current_nodes.contains(&node))
-                && report.first_height <= first_height
-        })
-    };
-    let may_omit_old_blocks = |copy: &_| !options.copies_all_blocks && is_held_by_node(copy);
-    pool.restore_state(&target, certified, &options.store, may_omit_old_blocks)?;
+    pool.restore_state(&target, certified, &options.store)?;
     let (store, base) = pool.build_base(target, &options.store)?;
     let base_tip = base.get_tip();
+    if base_tip.height == 0 {
+        return Err(ResumeError::EmptyBase);
+    }
 
     let (ledger, proposal) = (store.executor.ledger(), pool.find_proposal(base_tip));
-    let commands = collect_commands(&store, pool, options)?;
-    let (public_commands, sealed_commands) = seal_commands(&store, &commands);
+    let mut lost = LostCommands::new(ledger, cluster, options)?;
+    let has_lost_commands =
+        (options.commands.iter()).any(|it| ledger.find_command_result(it.sequence).is_none());
+    let mut refusals = lost.add_supplied_commands();
+    let mut commands = list_unpublished_changes(&store, pool, options);
+    commands.extend(lost.commands.values().cloned());
     let base_view = proposal
         .as_ref()
         .map(|it| it.view.master)
         .unwrap_or_default();
-    let record = EraRecord {
+    let mut record = EraRecord {
         era: options.era.unwrap_or(current.record.era + 1),
         previous: current.id,
         previous_update: cluster.chain().last_digest(),
         certified_height: base.chain[0].height,
         digests: base.chain.iter().map(|tip| tip.digest).collect(),
-        base_cut: proposal.map_or_else(|| Cut::genesis(node_keys.len()), |it| it.cut.clone()),
+        base_cut: proposal.map_or_else(|| Cut::genesis(node_count), |it| it.cut.clone()),
         state_hash: ledger.state_hash(),
         lock_rank: base.lock_rank,
         current_disk_count: base
@@ -79,30 +79,85 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
             .max(base.lock_rank.0.master)
             .max(current.record.first_view)
             .next(),
-        node_keys,
-        commands: public_commands,
-        sealed_commands,
+        node_keys: list_node_keys(cluster, &commands, options),
+        commands: Vec::new(),
+        sealed_commands: None,
     };
-    let last_sequence = commands
-        .iter()
-        .map(|it| it.sequence)
-        .fold(ledger.get_next_sequence() - 1, u64::max);
-    // A record gets a higher number than the one that it replaces, or a client would skip it.
-    let sequence = last_sequence + u64::from(record.era.saturating_sub(current.record.era));
+    let first_height = store.reader.get_first_height();
+    let sources = (pool.extents.iter()).filter(|it| !options.partial_sources.contains(&it.name));
+    refusals.extend(sources.flat_map(|it| it.list_omissions(&record, first_height, pool)));
+    if options.last_sequence.is_none()
+        && (has_lost_commands || record.count_tolerated_faults().is_none())
+    {
+        refusals.push(Refusal::UnknownLastCommand(ledger.get_next_sequence() - 1));
+    }
+    let sequence = match lost.select_record_sequence(record.era.saturating_sub(current.record.era))
+    {
+        Ok(sequence) => sequence,
+        Err(refusal) => {
+            refusals.push(refusal);
+            return Err(ResumeError::Refused(refusals));
+        }
+    };
+    refusals.extend(lost.list_unwaived_omissions());
+    // The remaining checks would report the consequences of these.
+    if !refusals.is_empty() {
+        return Err(ResumeError::Refused(refusals));
+    }
+
+    add_commands(&mut record, &commands, ledger)?;
     let command = SignedCommand::new(sequence, AdminAction::StartEra(record.into()));
     let era = Era::from_command(&command).expect("the command starts an era");
-    check_commands(&store, cluster, &era)?;
-    let (first_height, base_time) = (store.reader.get_first_height(), ledger.time());
-    let skipped_sequences = list_skipped_sequences(ledger.get_next_sequence(), &commands);
-    let sealing_key = ledger.derive_sealing_key(&era);
-    store.writer.close()?;
-    Ok(Plan {
+    let started = check_commands(ledger, cluster, &era)?;
+    let checked =
+        (lost.commands.values()).filter(|it| !options.overdraft_sequences.contains(it.sequence));
+    refusals.extend(checked.filter_map(|command| find_overdraft(&started, command)));
+    if !refusals.is_empty() {
+        return Err(ResumeError::Refused(refusals));
+    }
+    let plan = Plan {
+        sealing_key: ledger.derive_sealing_key(&era),
         era,
-        sealing_key,
-        skipped_sequences,
+        omitted_sequences: lost.list_incomplete_sequences().collect(),
         current_nodes,
         first_height,
-        base_time,
+        base_time: ledger.time(),
         unreached_height: base.unreached_height,
-    })
+    };
+    store.writer.close()?;
+    Ok(plan)
+}
+
+/// Returns the keys of `cluster`, after the `commands` that it lacks and the operators' replacements.
+fn list_node_keys(
+    cluster: &ClusterFile,
+    commands: &[SignedCommand],
+    options: &PlanOptions,
+) -> Vec<PublicKey> {
+    let mut keys: Vec<_> = cluster.nodes().iter().map(|node| node.public_key).collect();
+    let unlisted = (commands.iter()).filter(|it| it.sequence > cluster.chain().last_sequence());
+    let changes = unlisted.filter_map(|command| match command.action {
+        AdminAction::SetNodeKey { node, public_key } => Some((node, public_key)),
+        _ => None,
+    });
+    for (node, new_key) in changes.chain(options.new_node_keys.iter().copied()) {
+        if let Some(key) = keys.get_mut(node.index()) {
+            *key = new_key;
+        }
+    }
+    keys
+}
+
+/// The records of lost eras are left out if they do not fit, since every party has them in its cluster
+/// file. Programs of release 0.3.0 can follow only a record that includes them.
+fn add_commands(record: &mut EraRecord, commands: &[SignedCommand], base: &Ledger) -> Result<()> {
+    for includes_records in [true, false] {
+        let included =
+            (commands.iter()).filter(|it| includes_records || it.action.as_era_record().is_none());
+        (record.commands, record.sealed_commands) = seal_commands(base, included);
+        if measure_encoded_len(record) <= MAX_ERA_RECORD_BYTES {
+            return Ok(());
+        }
+    }
+    Err(ResumeError::OversizedRecord(measure_encoded_len(record)))
 }

@@ -11,6 +11,7 @@ use dimora_types::{
 };
 
 use crate::error::Result;
+use crate::omissions::SourceExtent;
 use crate::report::{DiskReport, find_last_certificate};
 
 pub struct Pool {
@@ -21,6 +22,7 @@ pub struct Pool {
     pub(crate) copies: Vec<(SurvivingCopy, Tip)>,
     /// Each with the node that has signed it, if any.
     pub(crate) reports: Vec<(Option<NodeId>, DiskReport)>,
+    pub(crate) extents: Vec<SourceExtent>,
     pub(crate) certificates: BTreeMap<Height, Arc<BlockCertificate>>,
     /// The highest block of a directory that is certified if revoked keys count too.
     pub(crate) claimed_height: Height,
@@ -44,6 +46,7 @@ impl Pool {
             committee: cluster.committee().clone(),
             copies: Vec::new(),
             reports: Vec::new(),
+            extents: Vec::new(),
             certificates: BTreeMap::new(),
             claimed_height: 0,
             replies: BTreeMap::new(),
@@ -59,21 +62,26 @@ impl Pool {
 
     /// Adds a data directory or a backup. It counts for no node, because its `identity` does not
     /// cover its content: only a node's signed report does.
-    pub fn add_disk(&mut self, disk: Arc<dyn Disk>) -> Result<()> {
+    pub fn add_disk(&mut self, name: &str, disk: Arc<dyn Disk>) -> Result<()> {
         let copy = SurvivingCopy::open(disk, &self.cluster)?;
-        let report = DiskReport::read(&copy, &self.committee);
+        let mut report = DiskReport::read(&copy, &self.committee);
+        // The blocks before a gap count too, since other sources may fill it.
+        let ranges = copy.list_block_ranges().unwrap_or_default();
+        report.first_height =
+            (ranges.first()).map_or(*copy.get_heights().start(), |it| *it.start());
         let claimed = find_last_certificate(&copy, &self.committee.with_all_keys());
         self.claimed_height = (self.claimed_height).max(claimed.map_or(0, |it| it.header.height));
         let tip = report
             .certificate
             .as_deref()
             .map_or(Tip::GENESIS, get_certified_tip);
-        self.add_report(None, report);
+        self.add_report(name, None, report);
         self.copies.push((copy, tip));
         Ok(())
     }
 
-    pub fn add_report(&mut self, node: Option<NodeId>, mut report: DiskReport) {
+    pub fn add_report(&mut self, name: &str, node: Option<NodeId>, mut report: DiskReport) {
+        self.extents.push(SourceExtent::new(name, &report));
         if let Some(certificate) =
             (report.certificate.take()).filter(|it| it.verify(&self.committee).is_ok())
         {
@@ -118,8 +126,9 @@ impl Pool {
     }
 
     /// Adds the certificate of a bank's receipt, which can prove the uncertified end of a backup.
-    pub fn add_certificate(&mut self, certificate: Arc<BlockCertificate>) {
+    pub fn add_certificate(&mut self, name: &str, certificate: Arc<BlockCertificate>) {
         self.add_report(
+            name,
             None,
             DiskReport {
                 certificate: Some(certificate),
@@ -136,6 +145,14 @@ impl Pool {
         (self.proposals.get(&tip.digest).cloned()).or_else(|| {
             stored.find(|it| it.tip() == tip && admit_proposal(&self.committee, it).is_ok())
         })
+    }
+
+    /// Returns a valid certificate of the block `tip`, from any source.
+    pub(crate) fn find_certificate(&self, tip: Tip) -> Option<Arc<BlockCertificate>> {
+        let stored = (self.copies.iter()).filter_map(|(copy, _)| copy.read_certificate(tip.height));
+        (self.certificates.get(&tip.height).cloned().into_iter())
+            .chain(stored)
+            .find(|it| get_certified_tip(it) == tip && it.verify(&self.committee).is_ok())
     }
 
     /// Returns the tips from `ancestor` to `tip`, or `None` if the sources do not link the two.

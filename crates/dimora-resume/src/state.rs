@@ -1,5 +1,6 @@
 //! Builds the ledger at a block: from a source's checked state, and then from the pool's blocks.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use dimora_storage::{
     DeferredWork, Disk, RestoreOptions, StorageError, Store, StoreOptions, SurvivingCopy,
     VerifyError, restore_backup,
 };
-use dimora_types::{BlockCertificate, GroupCommit, Tip};
+use dimora_types::{BlockCertificate, GroupCommit, Height, Tip};
 
 use crate::base::Base;
 use crate::error::{Result, ResumeError};
@@ -17,35 +18,60 @@ use crate::report::find_contiguous_first_height;
 /// The blocks that share one sync.
 const COMMIT_BLOCK_COUNT: usize = 64;
 
+/// A source whose state a restore may start from.
+struct Candidate<'a> {
+    copy: &'a SurvivingCopy,
+    /// The last block to which the blocks of all sources extend it.
+    reached_height: Height,
+    first_height: Height,
+    certified_height: Height,
+}
+
 pub(crate) fn get_restored_tip(store: &Store) -> Tip {
     (store.recovered.last_proposal.as_ref()).map_or(Tip::GENESIS, |proposal| proposal.tip())
 }
 
 impl Pool {
     /// Fills the empty `target` from the first valid source. Those that lead closest to `tip` come first, and
-    /// among them those with the longest history.
+    /// among them those with the longest history. `target` stays empty if the sources have every block only
+    /// together, so that all blocks are executed.
     pub(crate) fn restore_state(
         &self,
         target: &Arc<dyn Disk>,
         tip: Tip,
         options: &StoreOptions,
-        may_omit_old_blocks: impl Fn(&SurvivingCopy) -> bool,
     ) -> Result<()> {
-        let mut copies: Vec<_> = self
-            .copies
-            .iter()
-            .filter(|(_, certified)| certified.height <= tip.height)
+        let find_reached_height = |start: Tip| {
+            // A receipt can certify a block to which no source leads.
+            let earlier = self.certificates.range(..tip.height).rev();
+            let mut tips = std::iter::once(tip).chain(earlier.map(|(_, it)| get_certified_tip(it)));
+            let chain = tips.find_map(|tip| self.find_complete_chain(start, tip, false));
+            (chain.and_then(|mut chain| chain.pop()).unwrap_or(start)).height
+        };
+        let copies = (self.copies.iter()).filter(|(_, certified)| certified.height <= tip.height);
+        let mut candidates: Vec<_> = copies
+            .map(|(copy, certified)| Candidate {
+                copy,
+                reached_height: find_reached_height(*certified),
+                first_height: find_contiguous_first_height(copy),
+                certified_height: certified.height,
+            })
             .collect();
-        copies.sort_by_cached_key(|(copy, certified)| {
-            let chain = self.find_complete_chain(*certified, tip, false);
-            let reached = chain
-                .and_then(|mut chain| chain.pop())
-                .unwrap_or(*certified);
+        candidates.sort_by_key(|it| {
             (
-                Reverse(reached.height),
-                find_contiguous_first_height(copy),
-                Reverse(certified.height),
+                Reverse(it.reached_height),
+                it.first_height,
+                Reverse(it.certified_height),
             )
+        });
+        // It reads every block, so it is evaluated only if no source with block 1 can be restored.
+        let replayed_height = LazyCell::new(|| {
+            let has_first_block =
+                (self.copies.iter()).any(|(copy, _)| copy.read_block(1).is_some());
+            match has_first_block {
+                true => find_reached_height(Tip::GENESIS),
+                false => 0,
+            }
         });
         let fetch_certificate = |height| {
             let certificate = self
@@ -55,30 +81,34 @@ impl Pool {
             certificate.map(|it| BlockCertificate::clone(it))
         };
         let mut causes = String::new();
-        // The second pass ignores the checkpoints.
-        for checks_every_block in [false, true] {
-            causes.clear();
-            for (copy, _) in &copies {
+        for candidate in &candidates {
+            if candidate.first_height > 1 && *replayed_height >= candidate.reached_height.max(1) {
+                return Ok(());
+            }
+            // The second attempt ignores the checkpoint.
+            for checks_every_block in [false, true] {
                 let options = RestoreOptions {
                     store: options.clone(),
                     checks_every_block,
-                    deferred: match may_omit_old_blocks(copy) {
-                        true => DeferredWork::OldBlocks,
-                        false => DeferredWork::History,
-                    },
+                    deferred: DeferredWork::History,
                     fetch_certificate: &fetch_certificate,
                     ..RestoreOptions::default()
                 };
-                match restore_backup(copy.disk.clone(), target.clone(), &self.cluster, &options) {
+                let source = candidate.copy.disk.clone();
+                match restore_backup(source, target.clone(), &self.cluster, &options) {
                     Ok(_) => return Ok(()),
                     Err(VerifyError::Storage(error @ StorageError::NonEmptyTarget(_))) => {
                         return Err(error.into());
                     }
-                    Err(error) => causes += &format!("; {error}"),
+                    Err(error) if checks_every_block => causes += &format!("; {error}"),
+                    Err(_) => {}
                 }
             }
         }
-        Err(ResumeError::NoState(causes))
+        match *replayed_height {
+            0 => Err(ResumeError::NoState(causes)),
+            _ => Ok(()),
+        }
     }
 
     /// Extends the restored ledger in `target` to the base. Its checkpoint stays at the last certified
@@ -128,15 +158,11 @@ impl Pool {
             let mut certified = GroupCommit::default();
             for block in &blocks.blocks {
                 let header = store.executor.execute(block)?.header;
-                if let Some(certificate) = self
-                    .certificates
-                    .get(&header.height)
-                    .filter(|it| it.header.chain_hash == header.chain_hash)
-                {
+                if let Some(certificate) = self.find_certificate(block.proposal.tip()) {
                     if certificate.header != header {
                         return Err(ResumeError::WrongState(header.height));
                     }
-                    certified.certificates.push(certificate.clone());
+                    certified.certificates.push(certificate);
                 }
             }
             store.writer.commit(&certified)?;

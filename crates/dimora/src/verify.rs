@@ -19,6 +19,7 @@ use crate::ledger::{PositionsReport, format_positions};
 use crate::options::ClusterOptions;
 use crate::output::{Output, format_time};
 use crate::receipt::describe_receipt;
+use crate::resume::RolledBackReceipt;
 use crate::status::create_observer;
 use crate::watchdog::{fetch_evidence, format_verdict};
 
@@ -113,7 +114,11 @@ async fn verify_file<File: DeserializeOwned, Proven>(
     result.await.or_else(|error| {
         let (reason, advice) = classify_error(&error);
         if output.is_json {
-            let report = json!({ "is_valid": false, "reason": reason, "error": error.to_string() });
+            let mut report =
+                json!({ "is_valid": false, "reason": reason, "error": error.to_string() });
+            if let Some(receipt) = error.downcast_ref::<RolledBackReceipt>() {
+                report["advice"] = json!(receipt.items);
+            }
             output.print(&report, "")?;
         }
         Err(ExitStatus::Rejected.into_error(format!("invalid {name} {path}: {error}{advice}")))
@@ -121,8 +126,14 @@ async fn verify_file<File: DeserializeOwned, Proven>(
 }
 
 /// Returns the `reason` of a failed verification, and the end of its message.
-fn classify_error(error: &anyhow::Error) -> (&'static str, &'static str) {
-    match error.downcast_ref::<ReceiptFileError>() {
+fn classify_error(error: &anyhow::Error) -> (&'static str, String) {
+    if let Some(receipt) = error.downcast_ref::<RolledBackReceipt>() {
+        return (
+            "rolled_back",
+            format!(" (rolled_back){}", receipt.format_advice()),
+        );
+    }
+    let (reason, advice) = match error.downcast_ref::<ReceiptFileError>() {
         Some(error) if error.is_revoked_key() => (
             "revoked_key",
             " (revoked_key); it proves nothing until `dimora receipt renew` has renewed it",
@@ -133,17 +144,14 @@ fn classify_error(error: &anyhow::Error) -> (&'static str, &'static str) {
             "unproven_key",
             " (unproven_key); it needs `dimora cluster update` or `--accept-updates`",
         ),
-        Some(error) if error.is_rolled_back() => (
-            "rolled_back",
-            " (rolled_back); send its transfers again under the same ids",
-        ),
         None if error.is::<UnconfirmedEvidence>() => ("revoked_key", " (revoked_key)"),
         Some(ReceiptFileError::Receipt(ReceiptError::Certificate(_))) => (
             "invalid",
             "; if a node's key has changed, run `dimora cluster update` first",
         ),
         _ => ("invalid", ""),
-    }
+    };
+    (reason, advice.to_owned())
 }
 
 async fn verify_evidence(options: &EvidenceOptions, output: Output) -> CommandResult {
@@ -217,7 +225,7 @@ async fn verify_receipt(options: &ReceiptOptions, output: Output) -> CommandResu
         fields: ["request", "certificate"],
     };
     let (receipt, file) = verify_file(&options.file, kind, output, async |file: &ReceiptFile| {
-        Ok(file.verify(&cluster)?)
+        (file.verify(&cluster)).map_err(|error| RolledBackReceipt::convert_error(error, file))
     })
     .await?;
 

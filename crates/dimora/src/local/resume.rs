@@ -14,9 +14,8 @@ use super::layout::Layout;
 use super::{StartOptions, start_cluster};
 use crate::files::{create_directory, read_cluster_file, read_key_file, write_key_file};
 use crate::output::{Output, print_diagnostic};
-use crate::resume::plan::{
-    LostCommandOptions, add_source, describe_plan, update_cluster_file, write_base,
-};
+use crate::resume::plan::{add_source, describe_plan, update_cluster_file, write_base};
+use crate::resume::plan_options::LossOptions;
 use crate::resume::stopped_node::StoppedNode;
 use crate::resume::store_era;
 
@@ -29,7 +28,7 @@ pub struct ResumeOptions {
     #[arg(long = "backup", value_name = "DIR")]
     backups: Vec<PathBuf>,
     #[command(flatten)]
-    lost_commands: LostCommandOptions,
+    losses: LossOptions,
 }
 
 pub async fn resume_cluster(options: ResumeOptions, output: Output) -> Result<()> {
@@ -43,7 +42,7 @@ pub async fn resume_cluster(options: ResumeOptions, output: Output) -> Result<()
         .map(get_data_directory)
         .collect();
     let cluster = update_cluster_file(&cluster, &cluster_path, &data_directories)?;
-    let mut plan_options = options.lost_commands.read_plan_options(&cluster)?;
+    let mut plan_options = options.losses.read_plan_options(&cluster)?;
     let (mut pool, mut nodes) = (Pool::new(&cluster), Vec::new());
     for path in &options.backups {
         add_source(&mut pool, path, &cluster)?;
@@ -58,7 +57,7 @@ pub async fn resume_cluster(options: ResumeOptions, output: Output) -> Result<()
         }
         // A node with a new key or an unreadable directory has no report.
         if let Ok((signer, report)) = node.read_report() {
-            pool.add_report(Some(signer), report);
+            pool.add_report(&node.data_directory.to_string_lossy(), Some(signer), report);
         }
         nodes.push(node);
     }

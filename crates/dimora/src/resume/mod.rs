@@ -2,6 +2,8 @@
 
 mod node;
 pub mod plan;
+pub mod plan_options;
+mod rolled_back_receipt;
 pub mod stopped_node;
 
 use std::path::{Path, PathBuf};
@@ -12,13 +14,14 @@ use dimora_resume::start_era;
 use dimora_types::{ClusterFile, ReplySignature, SignedCommand};
 use serde_json::json;
 
+pub use self::rolled_back_receipt::RolledBackReceipt;
 use crate::admin::read_command_file;
 use crate::cluster::store_updates;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::ClusterOptions;
 use crate::output::{Output, print_diagnostic};
 
-pub const PLAN_EXAMPLE: &str = "Example:\n  dimora resume plan node-0.report node-1.report backup-1 --cluster cluster.toml --base base --output record.json";
+pub const PLAN_EXAMPLE: &str = "Example:\n  dimora resume plan node-0.report node-1.report backup-1 --last-command 7 --cluster cluster.toml --base base --output record.json";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -29,7 +32,7 @@ pub enum Command {
     Export(node::ExportOptions),
     /// Select the last block that stays, and write the record that the operators sign
     #[command(after_help = PLAN_EXAMPLE)]
-    Plan(plan::Options),
+    Plan(Box<plan::Options>),
     /// Bring a stopped node to the record's base; it then never runs in an earlier era
     #[command(
         after_help = "Example:\n  dimora resume install record.json --config node-0/node.toml --base base --output node-0.json"
@@ -112,6 +115,7 @@ pub fn store_era(
     replies: Vec<ReplySignature>,
 ) -> Result<ClusterFile> {
     let started = start_era(cluster, command, replies).context("cannot start the era")?;
+    ClusterFile::from_toml(&started.to_toml()).context("the new cluster file would not load")?;
     store_updates(&started, path)?;
     if (cluster.extend(cluster.skip_known_updates(started.updates()))).is_err() {
         print_diagnostic(format_args!(

@@ -53,12 +53,16 @@ pub struct InstallOptions {
 
 impl ExportOptions {
     pub fn run(self, output: Output) -> Result<()> {
-        let height = StoppedNode::open(&self.config)?.export_report(&self.output)?;
+        let heights = StoppedNode::open(&self.config)?.export_report(&self.output)?;
+        let (first_height, height) = heights.into_inner();
         let text = format!(
-            "Wrote {}. The node's last certified block is {height}.",
+            "Wrote {}. The node's last certified block is {height}, and its blocks start at {first_height}.",
             self.output.display()
         );
-        output.print(&json!({ "certified_height": height }), text)
+        output.print(
+            &json!({ "certified_height": height, "first_height": first_height }),
+            text,
+        )
     }
 }
 
@@ -72,9 +76,11 @@ impl InstallOptions {
             OutputFile::create_private(&self.output)?,
             command.compute_digest(),
         );
-        let mut pool = Pool::new(&node.cluster);
+        // The era may revoke the keys of the base's certificates. The record's state hash proves the result.
+        let source_cluster = node.cluster.truncate_before_update(&era_id)?;
+        let mut pool = Pool::new(&source_cluster);
         for path in &self.base {
-            add_source(&mut pool, path, &node.cluster)?;
+            add_source(&mut pool, path, &source_cluster)?;
         }
         let reply = match node.install_era(&command, &pool, *node.cluster.era_id() == era_id) {
             Err(error) if matches!(error.downcast_ref(), Some(ResumeError::LaterData { .. })) => {

@@ -1,5 +1,6 @@
 //! `dimora resume plan`.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use dimora_storage::FileDisk;
 use dimora_types::{ClusterFile, EraRecord, NodeId, PublicKey, ReceiptFile};
 use serde_json::{Value, json};
 
+use super::plan_options::LossOptions;
 use crate::admin::CommandFile;
 use crate::cluster::{read_public_key, store_updates};
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
@@ -31,7 +33,7 @@ pub struct Options {
     #[arg(long, short, alias = "out", value_name = "FILE")]
     output: PathBuf,
     #[command(flatten)]
-    lost_commands: LostCommandOptions,
+    losses: LossOptions,
     /// A bank's receipt, which can prove the last blocks of a backup; repeatable
     #[arg(long = "receipt", value_name = "FILE")]
     receipts: Vec<PathBuf>,
@@ -41,39 +43,12 @@ pub struct Options {
     /// The era's number, to replace a record that did not start [default: the next one]
     #[arg(long, value_name = "NUMBER")]
     era: Option<u16>,
-    /// Copy every block to the base, even if a node with a current disk can supply the old ones later
-    #[arg(long)]
+    /// Has no effect: the base always gets every block
+    #[arg(long, hide = true)]
     all_blocks: bool,
     /// Count signatures under revoked node keys, for sources that you know to be genuine
     #[arg(long)]
     accept_revoked_keys: bool,
-}
-
-#[derive(Args)]
-pub struct LostCommandOptions {
-    /// The signed file of an administration command that succeeded and may be lost, or the record of an earlier resumption; repeatable
-    #[arg(long = "command", value_name = "FILE")]
-    commands: Vec<PathBuf>,
-    /// Go on without the commands that a lost era has repeated, if its record is lost too
-    #[arg(long)]
-    omit_sealed_commands: bool,
-}
-
-impl LostCommandOptions {
-    pub fn read_plan_options(&self, cluster: &ClusterFile) -> Result<PlanOptions> {
-        let mut options = PlanOptions {
-            omits_sealed_commands: self.omit_sealed_commands,
-            ..PlanOptions::default()
-        };
-        for path in &self.commands {
-            let file = CommandFile::read(path, cluster)?;
-            match file.command.action.as_era_record() {
-                Some(_) => options.sealing_keys.extend(file.sealing_key),
-                None => options.commands.push(file.command),
-            }
-        }
-        Ok(options)
-    }
 }
 
 fn parse_node_key(text: &str) -> Result<(NodeId, PublicKey)> {
@@ -96,6 +71,7 @@ impl Options {
         for path in &self.receipts {
             let receipt = serde_json::from_str::<ReceiptFile>(&read_text_file(path, "receipt")?);
             pool.add_certificate(
+                &path.to_string_lossy(),
                 receipt
                     .with_context(|| format!("invalid receipt {}", path.display()))?
                     .certificate,
@@ -104,8 +80,7 @@ impl Options {
         let options = PlanOptions {
             era: self.era.map(u32::from),
             new_node_keys: self.node_keys,
-            copies_all_blocks: self.all_blocks,
-            ..self.lost_commands.read_plan_options(&cluster)?
+            ..self.losses.read_plan_options(&cluster)?
         };
         let plan = write_base(&pool, &cluster, &self.base, &options)?;
         let file = CommandFile::new(plan.era.to_command(), plan.sealing_key, &cluster);
@@ -142,16 +117,17 @@ pub fn update_cluster_file(
 }
 
 pub fn add_source(pool: &mut Pool, path: &Path, cluster: &ClusterFile) -> Result<()> {
+    let name = path.to_string_lossy();
     let mut read_source = || -> Result<()> {
         if path.is_dir() {
-            return Ok(pool.add_disk(Arc::new(FileDisk::open_read_only(path)?))?);
+            return Ok(pool.add_disk(&name, Arc::new(FileDisk::open_read_only(path)?))?);
         }
         ensure!(
             std::fs::metadata(path)?.is_file(),
             "it is neither a directory nor a regular file"
         );
         let (node, report) = DiskReport::import(&std::fs::read(path)?, cluster)?;
-        pool.add_report(Some(node), report);
+        pool.add_report(&name, Some(node), report);
         Ok(())
     };
     read_source().with_context(|| format!("cannot read {}", path.display()))
@@ -178,22 +154,19 @@ pub fn write_base(
         Arc::new(FileDisk::open_exclusive(&staged_path).with_context(context)?),
         options,
     )?;
-    ensure!(
-        plan.era.record.base_height() > 0,
-        "none of the ledger's blocks can be kept; add a newer source, or pass --accept-revoked-keys if the sources predate a key's revocation and are genuine"
-    );
     dimora_node::store_updates(cluster, &staged_path).with_context(context)?;
     std::fs::rename(staged_path, path).with_context(context)?;
+    (File::open(get_parent_directory(path)).and_then(|parent| parent.sync_all()))
+        .with_context(context)?;
     if let Some(height) = plan.unreached_height {
         print_diagnostic(format_args!(
             "warning: the ledger may have reached block {height}, but the sources lack data below it, or need revoked keys; add any other disk or backup"
         ));
     }
-    for sequences in &plan.skipped_sequences {
+    if !plan.omitted_sequences.0.is_empty() {
         print_diagnostic(format_args!(
-            "warning: the commands from number {} to {} are missing, and the era rolls them back; pass each one that succeeded with --command",
-            sequences.start(),
-            sequences.end()
+            "warning: commands {} are rolled back, except for their changes of members that the cluster file lists",
+            plan.omitted_sequences
         ));
     }
     Ok(plan)
@@ -227,6 +200,7 @@ pub fn describe_plan(plan: &Plan, cluster: &ClusterFile) -> (Value, String) {
         "tolerated_fault_count": record.count_tolerated_faults(),
         "current_nodes": plan.current_nodes,
         "unreached_height": plan.unreached_height,
+        "sequence": plan.era.sequence,
         "command_count": record.open_commands(plan.sealing_key.as_ref()).map(|it| it.len()),
     });
     let (era, base_height) = (record.era, record.base_height());
@@ -234,18 +208,19 @@ pub fn describe_plan(plan: &Plan, cluster: &ClusterFile) -> (Value, String) {
     let mut text = format!(
         "Era {era} resumes after block {base_height} of {}: {}.\n\
          Current disks  {} [{}]; a proof needs the exported reports of at least {}\n\
+         Command        {}\n\
          Digest         {}",
         format_time(plan.base_time),
         describe_loss(record),
         current_nodes.len(),
         format_nodes(&current_nodes),
         cluster.committee().weak_quorum(),
+        plan.era.sequence,
         plan.era.id,
     );
     if plan.first_height > 1 {
         text += &format!(
-            "\nThe base starts at block {}, and nodes fetch the older ones from their peers. Keep the \
-             sources until `dimora status --history` succeeds.",
+            "\nThe base starts at block {}, so the era has no older block.",
             plan.first_height
         );
     }

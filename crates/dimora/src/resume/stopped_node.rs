@@ -1,6 +1,8 @@
 //! The files of a stopped node, which its owner reports and brings to an era's base.
 
 use std::fs::{self, File};
+use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +15,6 @@ use dimora_storage::{
 use dimora_types::{
     ClusterFile, Height, NodeId, ReplySignature, SecretKey, SignedCommand, parse_toml,
 };
-use tempfile::TempDir;
 
 use crate::files::{
     OutputFile, get_parent_directory, read_cluster_file, read_key_file, read_text_file,
@@ -78,12 +79,12 @@ impl StoppedNode {
         ))
     }
 
-    /// Returns the report's last certified height.
-    pub fn export_report(&self, path: &Path) -> Result<Height> {
+    /// Returns the heights from the node's oldest block to its last certified one.
+    pub fn export_report(&self, path: &Path) -> Result<RangeInclusive<Height>> {
         let (node, report) = self.read_report()?;
-        let height = report.get_certified_height();
+        let heights = report.first_height..=report.get_certified_height();
         OutputFile::create_private(path)?.commit(&report.export(node, &self.key, &self.cluster))?;
-        Ok(height)
+        Ok(heights)
     }
 
     /// Fills the directory anew if it is damaged or far behind, and with `is_record_final` also if it
@@ -95,17 +96,31 @@ impl StoppedNode {
         is_record_final: bool,
     ) -> Result<ReplySignature> {
         let options = StoreOptions::default();
-        let install = || install_era(pool, command, self.disk.clone(), &self.key, &options);
+        // A node that has run in the era since an interruption has new votes in its files.
+        let installed = InstalledEra::read(self.disk.clone(), &self.cluster);
+        if !installed.is_ok_and(|era| era.id == command.compute_digest() && era.has_started) {
+            self.finish_move(command.sequence)?;
+        }
+        let install = || {
+            install_era(
+                &self.cluster,
+                pool,
+                command,
+                self.disk.clone(),
+                &self.key,
+                &options,
+            )
+        };
         let reply = match install() {
             Err(error)
                 if error.is_directory_incomplete()
                     || is_record_final && error.is_contradiction() =>
             {
-                let directory = self.set_files_aside(command.sequence)?;
-                let path = directory.display();
-                print_diagnostic(format_args!(
-                    "warning: {error}; the node's files are now in {path}"
-                ));
+                print_diagnostic(format_args!("warning: {error}"));
+                fs::create_dir(self.get_unfinished_path(command.sequence)).with_context(|| {
+                    format!("cannot write to {}", self.data_directory.display())
+                })?;
+                self.finish_move(command.sequence)?;
                 install()?
             }
             result => result?,
@@ -114,15 +129,41 @@ impl StoppedNode {
         Ok(reply)
     }
 
-    fn set_files_aside(&self, sequence: u64) -> Result<PathBuf> {
-        let prefix = format!("rolled-back-{sequence}-");
-        let directory = TempDir::with_prefix_in(prefix, &self.data_directory)?.keep();
-        let mut names = self.disk.list_files()?;
-        names.retain(|name| !is_kept_by_restore(name));
-        for name in names {
-            fs::rename(self.data_directory.join(&name), directory.join(&name))?;
+    /// The subdirectory that exists from the decision to discard the node's files until all have moved.
+    fn get_unfinished_path(&self, sequence: u64) -> PathBuf {
+        (self.data_directory).join(format!("rolled-back-{sequence}-unfinished"))
+    }
+
+    /// Moves the ledger's files to the unfinished subdirectory, if that exists, and gives it its final name.
+    fn finish_move(&self, sequence: u64) -> Result<()> {
+        let unfinished = self.get_unfinished_path(sequence);
+        if !unfinished.is_dir() {
+            return Ok(());
         }
-        File::open(&directory)?.sync_all()?;
-        Ok(directory)
+        let find_unused_path = |directory: &Path, prefix: &str| {
+            let mut paths = (1..).map(|number| directory.join(format!("{prefix}{number}")));
+            (paths.find(|path| !path.exists())).expect("the range has no end")
+        };
+        let directory = find_unused_path(&self.data_directory, &format!("rolled-back-{sequence}-"));
+        let move_files = || -> io::Result<()> {
+            self.disk.sync_directory()?;
+            let mut names = self.disk.list_files()?;
+            names.retain(|name| !is_kept_by_restore(name));
+            for name in names {
+                // A start of the node after an interruption can have written a second file of that name.
+                let target = Some(unfinished.join(&name)).filter(|path| !path.exists());
+                let target =
+                    target.unwrap_or_else(|| find_unused_path(&unfinished, &format!("{name}.")));
+                fs::rename(self.data_directory.join(&name), target)?;
+            }
+            File::open(&unfinished)?.sync_all()?;
+            self.disk.sync_directory()?;
+            fs::rename(&unfinished, &directory)?;
+            self.disk.sync_directory()
+        };
+        let path = directory.display();
+        move_files().with_context(|| format!("cannot move the node's files to {path}"))?;
+        print_diagnostic(format_args!("warning: the node's files are now in {path}"));
+        Ok(())
     }
 }

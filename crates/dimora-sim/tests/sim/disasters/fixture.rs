@@ -21,6 +21,9 @@ const BEHAVIORS: [BehaviorSpec; 5] = [
     BehaviorSpec::Accuse,
 ];
 
+/// The name of the forged sources, whose claims of later blocks the operators waive.
+pub const HOSTILE_SOURCE: &str = "hostile";
+
 pub struct Disaster {
     pub simulation: Simulation,
     random: Random,
@@ -126,15 +129,16 @@ impl Disaster {
             let mut certificate = BlockCertificate::clone(&report.certificate.unwrap());
             certificate.header.height += 1000;
             report.certificate = Some(certificate.into());
-            (0..cluster.nodes().len()).for_each(|_| pool.add_report(Some(node), report.clone()));
+            (0..cluster.nodes().len())
+                .for_each(|_| pool.add_report(HOSTILE_SOURCE, Some(node), report.clone()));
             (0..3).for_each(|_| disk.flip_bit(&mut self.random));
             // The operators leave out a disk that does not open.
-            let _ = pool.add_disk(Arc::new(disk));
+            let _ = pool.add_disk(HOSTILE_SOURCE, Arc::new(disk));
         }
         for disk in correct_disks {
             let copy = SurvivingCopy::open(Arc::new(disk), cluster).unwrap();
-            pool.add_report(copy.node, read_own_report(&copy, cluster));
-            pool.add_disk(copy.disk).unwrap();
+            pool.add_report("report", copy.node, read_own_report(&copy, cluster));
+            pool.add_disk("disk", copy.disk).unwrap();
         }
         pool
     }
@@ -149,18 +153,19 @@ impl Disaster {
             .collect()
     }
 
+    pub fn build_options(&self) -> PlanOptions {
+        PlanOptions {
+            last_sequence: Some(0),
+            partial_sources: vec![HOSTILE_SOURCE.to_owned()],
+            store: self.store.clone(),
+            ..PlanOptions::default()
+        }
+    }
+
     pub fn plan_era(&self, pool: &Pool) -> (Plan, SimulatedDisk) {
-        let (base, options) = (
-            SimulatedDisk::default(),
-            PlanOptions {
-                store: self.store.clone(),
-                ..PlanOptions::default()
-            },
-        );
-        (
-            plan_era(pool, Arc::new(base.clone()), &options).unwrap(),
-            base,
-        )
+        let base = SimulatedDisk::default();
+        let plan = plan_era(pool, Arc::new(base.clone()), &self.build_options());
+        (plan.unwrap(), base)
     }
 
     /// Installs the plan, with a power loss in each first attempt, and runs the next era. f nodes are
@@ -169,7 +174,7 @@ impl Disaster {
         let old_cluster = self.simulation.cluster().clone();
         let command = sign_record(plan, &old_cluster);
         let mut pool = Pool::new(&old_cluster);
-        pool.add_disk(Arc::new(base.fork_disk())).unwrap();
+        pool.add_disk("base", Arc::new(base.fork_disk())).unwrap();
         let nodes: Vec<_> = old_cluster.committee().nodes().collect();
         let old_count = self.random.choose_value(&[0, nodes.len() / 3]);
         let old_nodes = self.random.choose_subset(nodes.clone(), old_count);
@@ -179,8 +184,16 @@ impl Disaster {
                 self.simulation.get_disk(node).clone(),
                 derive_test_key(Submitter::Node(node)),
             );
-            let install =
-                || install_era(&pool, &command, Arc::new(disk.clone()), &key, &self.store);
+            let install = || {
+                install_era(
+                    &old_cluster,
+                    &pool,
+                    &command,
+                    Arc::new(disk.clone()),
+                    &key,
+                    &self.store,
+                )
+            };
             if self.random.draw_bool(0.5) {
                 disk.restore_image(DiskImage::default());
             }

@@ -8,7 +8,7 @@ use dimora_sim::{Mix, SimulatedDisk, Simulation};
 use dimora_storage::{BackupOptions, BackupScope, Disk, Store, SurvivingCopy, create_backup};
 use dimora_types::*;
 
-use super::fixture::{Disaster, sign_record};
+use super::fixture::{Disaster, HOSTILE_SOURCE, sign_record};
 use crate::support::*;
 
 /// Anyone can copy an `identity` file. The same disks with their reports are the control.
@@ -18,7 +18,7 @@ fn directory_without_a_report_counts_for_no_node() -> TestResult {
     let disks = disaster.choose_current_disks(3);
     let mut pool = Pool::new(disaster.simulation.cluster());
     for disk in &disks {
-        pool.add_disk(Arc::new(disk.fork_disk())).unwrap();
+        pool.add_disk("disk", Arc::new(disk.fork_disk())).unwrap();
     }
     let (plan, _) = disaster.plan_era(&pool);
     assert!(disaster.is_saved_block_kept(&plan));
@@ -45,8 +45,7 @@ fn fetched_era_needs_f_plus_1_signers_with_unchanged_keys() -> TestResult {
             });
         let options = PlanOptions {
             new_node_keys: (keys.iter().map(|(node, key)| (*node, key.public_key()))).collect(),
-            store: disaster.store.clone(),
-            ..PlanOptions::default()
+            ..disaster.build_options()
         };
         let plan = plan_era(&pool, Arc::new(SimulatedDisk::default()), &options).unwrap();
         let replies = keys.map(|(node, key)| plan.era.sign_start(node, &key));
@@ -117,9 +116,7 @@ fn lock_under_revoked_keys_sets_neither_first_view_nor_lock_rank() -> TestResult
                 .iter()
                 .map(|(node, key)| (*node, key.public_key()))
                 .collect(),
-            store: disaster.store.clone(),
-            copies_all_blocks: true,
-            ..PlanOptions::default()
+            ..disaster.build_options()
         };
         let base = Arc::new(SimulatedDisk::default());
         let plan = plan_era(&first_pool, base.clone(), &options).unwrap();
@@ -127,9 +124,10 @@ fn lock_under_revoked_keys_sets_neither_first_view_nor_lock_rank() -> TestResult
         let second = start_era(&first, sign_record(&plan, &first), replies.into()).unwrap();
 
         let mut pool = Pool::new(&second);
-        pool.add_disk(base).unwrap();
+        pool.add_disk("disk", base).unwrap();
         let locks = vec![sign_lock(&second, &plan.era.record, View(1000)).into()];
         pool.add_report(
+            HOSTILE_SOURCE,
             Some(NodeId(2)),
             DiskReport {
                 locks,
@@ -167,16 +165,22 @@ fn node_that_has_run_in_an_era_refuses_a_replacement_of_its_record() -> TestResu
     let (plan, base) = disaster.plan_era(&pool);
     let options = PlanOptions {
         era: Some(2),
-        store: store.clone(),
-        ..PlanOptions::default()
+        ..disaster.build_options()
     };
     let replacement = plan_era(&pool, Arc::new(SimulatedDisk::default()), &options).unwrap();
     let install_record = |cluster: &ClusterFile, plan: &Plan, simulation: &Simulation, node| {
         let mut pool = Pool::new(cluster);
-        pool.add_disk(Arc::new(base.fork_disk())).unwrap();
+        pool.add_disk("disk", Arc::new(base.fork_disk())).unwrap();
         let disk = Arc::new(simulation.get_disk(node).clone());
         let key = derive_test_key(Submitter::Node(node));
-        install_era(&pool, &sign_record(plan, &first), disk, &key, &store)
+        install_era(
+            cluster,
+            &pool,
+            &sign_record(plan, &first),
+            disk,
+            &key,
+            &store,
+        )
     };
     let simulation = &mut disaster.simulation;
     let nodes = simulation.get_correct_nodes();
@@ -218,22 +222,43 @@ fn empty_node_installs_the_base_of_a_snapshot() -> TestResult {
         )
         .unwrap();
         assert_eq!(report.first_height > 1, scope == BackupScope::Snapshot);
-        pool.add_disk(backup).unwrap();
+        pool.add_disk("disk", backup).unwrap();
         for disk in &disks {
             let copy = SurvivingCopy::open(Arc::new(disk.fork_disk()), &cluster).unwrap();
-            pool.add_report(copy.node, DiskReport::read(&copy, cluster.committee()));
+            pool.add_report(
+                "report",
+                copy.node,
+                DiskReport::read(&copy, cluster.committee()),
+            );
         }
-        let (plan, base) = disaster.plan_era(&pool);
+        let (base, mut options) = (SimulatedDisk::default(), disaster.build_options());
+        if scope == BackupScope::Snapshot {
+            let error = plan_era(&pool, Arc::new(SimulatedDisk::default()), &options).err();
+            let message = error.expect("the reports show older blocks").to_string();
+            assert!(
+                message.contains("report shows blocks from 1 on"),
+                "{message}"
+            );
+            options.partial_sources.push("report".to_owned());
+        }
+        let plan = plan_era(&pool, Arc::new(base.clone()), &options).unwrap();
         let base_height = plan.era.record.base_height();
         assert!(plan.era.record.certified_height < base_height);
 
         let (mut pool, disk) = (Pool::new(&cluster), Arc::new(SimulatedDisk::default()));
-        pool.add_disk(Arc::new(base)).unwrap();
+        pool.add_disk("disk", Arc::new(base)).unwrap();
         let (command, key) = (
             sign_record(&plan, &cluster),
             derive_test_key(Submitter::Node(NodeId(0))),
         );
-        let result = install_era(&pool, &command, disk.clone(), &key, &disaster.store);
+        let result = install_era(
+            &cluster,
+            &pool,
+            &command,
+            disk.clone(),
+            &key,
+            &disaster.store,
+        );
         assert!(result.is_ok(), "scope {scope:?}: {result:?}");
         let store = Store::open(disk, &cluster, disaster.store.clone()).unwrap();
         assert_eq!(store.executor.ledger().height(), base_height);
@@ -241,29 +266,43 @@ fn empty_node_installs_the_base_of_a_snapshot() -> TestResult {
     Ok(())
 }
 
-/// The disks without a gap are the control.
+/// Each disk lacks one of its first segments. The current disks without a gap are the control.
 #[test]
-fn base_keeps_the_old_blocks_if_the_current_disks_have_a_gap() -> TestResult {
+fn base_has_every_block_that_the_sources_have_together() -> TestResult {
     let mut disaster = Disaster::run_with_options(0, 4, 1, Mix::Transfers)?;
     let cluster = disaster.simulation.cluster().clone();
-    let disks = disaster.choose_current_disks(2);
-    for has_gap in [false, true] {
+    let disk = disaster.choose_current_disks(1).remove(0);
+    let mut segment_names = disk.list_files().unwrap();
+    segment_names.retain(|name| name.ends_with(".log"));
+    segment_names.sort();
+    for (removed_indexes, is_complete) in [
+        ([None, None], true),
+        ([Some(1), None], true),
+        ([Some(1), Some(0)], true),
+        ([Some(1), Some(1)], false),
+    ] {
         let mut pool = Pool::new(&cluster);
-        pool.add_disk(Arc::new(disks[0].fork_disk())).unwrap();
-        for disk in disks.iter().map(SimulatedDisk::fork_disk) {
-            let mut segment_names = disk.list_files().unwrap();
-            segment_names.retain(|name| name.ends_with(".log"));
-            segment_names.sort();
-            if has_gap {
-                disk.remove_file(&segment_names[1]).unwrap();
-            }
-            let copy = SurvivingCopy::open(Arc::new(disk), &cluster).unwrap();
-            assert_eq!(*copy.get_heights().start(), 1);
-            pool.add_report(copy.node, DiskReport::read(&copy, cluster.committee()));
+        for index in removed_indexes {
+            let disk = Arc::new(disk.fork_disk());
+            index.inspect(|index| disk.remove_file(&segment_names[*index]).unwrap());
+            let copy = SurvivingCopy::open(disk.clone(), &cluster).unwrap();
+            pool.add_report(
+                "report",
+                copy.node,
+                DiskReport::read(&copy, cluster.committee()),
+            );
+            pool.add_disk("disk", disk).unwrap();
         }
-        let (plan, _) = disaster.plan_era(&pool);
-        assert_eq!(plan.current_nodes.len(), 2);
-        assert_eq!(plan.first_height == 1, has_gap);
+        let base = SimulatedDisk::default();
+        match plan_era(&pool, Arc::new(base.clone()), &disaster.build_options()) {
+            Ok(plan) => {
+                assert!(is_complete && plan.first_height == 1, "{removed_indexes:?}");
+                if removed_indexes[1].is_some() {
+                    disaster.resume_ledger(&plan, base)?;
+                }
+            }
+            Err(error) => assert!(!is_complete, "{removed_indexes:?}: {error}"),
+        }
     }
     Ok(())
 }

@@ -27,7 +27,7 @@ fn marker_and_closed_statement_survive_the_loss_of_all_disks() {
     assert_eq!(statement["entries"].as_array().unwrap().len(), 2);
     create_backup(&cluster);
     remove_directories(&cluster, &DATA_DIRECTORIES);
-    (cluster.run("local resume --dir . --backup backup")).expect_code(0);
+    (cluster.run("local resume --dir . --backup backup --last-command 0")).expect_code(0);
 
     assert_eq!(send_undated().expect_json(4)["reason"], "id_reused");
     assert_eq!(cluster.get_balance(2), "1000001.00");
@@ -43,7 +43,7 @@ fn ledger_of_a_release_resumes_without_having_run_the_current_rules() {
         for name in ["node-1/data", "node-3/data"] {
             std::fs::remove_dir_all(cluster.get_path(name)).unwrap();
         }
-        (cluster.run("local resume --dir . --backup backup")).expect_code(0);
+        (cluster.run("local resume --dir . --backup backup --last-command 0")).expect_code(0);
         wait_for_history(&cluster);
         assert_statements_unchanged(&cluster);
         (cluster.run_as_bank(1, "transfer send --to bank-2 --amount 0.01")).expect_code(0);

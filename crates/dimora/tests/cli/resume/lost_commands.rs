@@ -2,7 +2,7 @@
 
 use dimora_types::{Amount, Currency, Money, encode};
 
-use super::{DATA_DIRECTORIES, create_backup, remove_directories, send_transfer};
+use super::{DATA_DIRECTORIES, create_backup, remove_directories, run_plan, send_transfer};
 use crate::administration::commands::{CLUSTER, execute_command, run_as_operator};
 use crate::fixture::Fixture;
 
@@ -32,7 +32,7 @@ fn lost_funding_is_shown_to_its_signers_and_not_to_the_banks() {
     create_backup(&cluster);
     execute_command(&cluster, FUNDING).expect_code(0);
     remove_directories(&cluster, &DATA_DIRECTORIES);
-    let plan = "resume plan backup --command command-1.json --base base --output record.json";
+    let plan = "resume plan backup --last-command 1 --command command-1.json --base base --output record.json";
     cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0);
     for operator in [1, 2] {
         let review = run_as_operator(&cluster, operator, "sign record.json").expect_code(0);
@@ -43,7 +43,8 @@ fn lost_funding_is_shown_to_its_signers_and_not_to_the_banks() {
     cluster.write_file("altered.json", &record.to_string());
     run_as_operator(&cluster, 1, "sign altered.json").expect_error(2, "sealing_key");
 
-    (cluster.run("local resume --dir . --backup backup --command command-1.json")).expect_code(0);
+    (cluster.run("local resume --dir . --backup backup --last-command 1 --command command-1.json"))
+        .expect_code(0);
     assert_eq!(cluster.get_balance(2), "8654322.09");
     cluster
         .run("cluster update --cluster bank.toml")
@@ -54,41 +55,65 @@ fn lost_funding_is_shown_to_its_signers_and_not_to_the_banks() {
     }
 }
 
+/// The first record has over half the size that a record may have, so no later one can include it.
 #[test]
-fn plan_warns_of_a_missing_command_before_a_supplied_one() {
+fn large_record_and_its_changes_of_members_are_repeated_from_the_same_backup() {
     let cluster = Fixture::start_cluster(4);
-    send_transfer(&cluster, 1);
     create_backup(&cluster);
-    execute_command(&cluster, "withdraw --bank bank-2 --amount 5.00+EUR").expect_code(0);
-    execute_command(&cluster, FUNDING).expect_code(0);
-    remove_directories(&cluster, &DATA_DIRECTORIES);
-    let run_plan = |name: &str, options: &str| {
-        let plan = format!("resume plan backup {options} --base {name} --output {name}.json");
-        cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0)
-    };
+    cluster.run("keygen --output new.key").expect_code(0);
+    execute_command(
+        &cluster,
+        "register-bank --name new-bank --public-key new.key.pub",
+    )
+    .expect_code(0);
+    let row = format!("fund,bank-2,1.00,EUR,{}\n", "x".repeat(120));
+    cluster.write_file(
+        "batch.csv",
+        &format!(
+            "action,bank,amount,currency,reference\n{}",
+            row.repeat(6000)
+        ),
+    );
+    execute_command(&cluster, "batch batch.csv").expect_code(0);
+    cluster.write_file("bank.toml", &cluster.read_file("cluster.toml"));
+    for last_sequence in 2..=4 {
+        remove_directories(&cluster, &DATA_DIRECTORIES);
+        let options = format!("--command command-2.json --last-command {last_sequence}");
+        (cluster.run(&format!("local resume --dir . --backup backup {options}"))).expect_code(0);
+        assert_eq!(cluster.get_balance(2), "1006000.00");
+    }
+    let payment = "transfer send --to new-bank --amount 1 --key banks/bank-1.key";
+    (cluster.run(&format!("{payment} --cluster bank.toml --timeout 60s"))).expect_code(0);
+    (cluster.run(&format!("verify ledger node-0/data {CLUSTER}"))).expect_code(0);
 
-    let partial = run_plan("partial", "--command command-2.json");
-    let warning = "the commands from number 1 to 1 are missing";
-    assert!(partial.stderr.contains(warning), "{partial:?}");
-    let whole = run_plan("whole", "--command command-1.json --command command-2.json");
-    assert!(!whole.stderr.contains("are missing"), "{whole:?}");
+    execute_command(&cluster, "batch batch.csv").expect_code(0);
+    remove_directories(&cluster, &DATA_DIRECTORIES);
+    let options = "backup --last-command 6 --command command-6.json";
+    run_plan(&cluster, options).expect_error(2, "the limit is 1500000");
+    run_plan(&cluster, &format!("{options} --omit-command 2")).expect_code(0);
 }
 
-/// A known issue: no source shows that the command has existed.
 #[test]
-#[should_panic(expected = "the last command is rolled back without a warning")]
-fn plan_warns_of_a_missing_command_after_the_supplied_ones() {
+fn lost_node_key_that_the_cluster_file_lacks_enters_the_record() {
     let cluster = Fixture::start_cluster(4);
-    send_transfer(&cluster, 1);
     create_backup(&cluster);
-    execute_command(&cluster, FUNDING).expect_code(0);
-    execute_command(&cluster, "withdraw --bank bank-2 --amount 5.00+EUR").expect_code(0);
     remove_directories(&cluster, &DATA_DIRECTORIES);
-    let plan = "resume plan backup --command command-1.json --base base --output record.json";
-    let run = cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0);
+    cluster.run("keygen --output new.key").expect_code(0);
+    let action = "set-node-key --node 3 --public-key new.key.pub";
+    (cluster.run(&format!(
+        "admin create {CLUSTER} --sequence 1 -o key.json {action}"
+    )))
+    .expect_code(0);
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, "sign key.json").expect_code(0);
+    }
+    run_plan(&cluster, "backup --last-command 1 --command key.json").expect_code(0);
+    let record: serde_json::Value = cluster.read_file("record.json").parse().unwrap();
+    let key = &record["command"]["action"]["start_era"]["node_keys"][3];
     assert!(
-        run.stderr.contains("the commands from number 2"),
-        "the last command is rolled back without a warning"
+        cluster
+            .read_file("new.key.pub")
+            .contains(key.as_str().unwrap())
     );
 }
 
@@ -102,18 +127,22 @@ fn commands_of_a_lost_era_need_its_record_on_an_older_base() {
     execute_command(&cluster, FUNDING).expect_code(0);
     remove_directories(&cluster, &DATA_DIRECTORIES);
     // The plan is deterministic, so this is the record of the first resumption.
-    let plan = "resume plan backup --command command-1.json --base base --output record.json";
+    let plan = "resume plan backup --last-command 1 --command command-1.json --base base --output record.json";
     cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0);
-    (cluster.run("local resume --dir . --backup backup --command command-1.json")).expect_code(0);
+    (cluster.run("local resume --dir . --backup backup --last-command 1 --command command-1.json"))
+        .expect_code(0);
     remove_directories(&cluster, &DATA_DIRECTORIES);
 
-    let plan = format!("resume plan older --base second --output second.json --json {CLUSTER}");
+    let plan = format!(
+        "resume plan older --last-command 2 --base second --output second.json --json {CLUSTER}"
+    );
     cluster
         .run(&plan)
         .expect_error(2, "era 1 is lost as a whole");
     let report = (cluster.run(&format!("{plan} --omit-sealed-commands"))).expect_json(0);
     // That is the start of era 1.
     assert_eq!(report["command_count"], 1);
-    (cluster.run("local resume --dir . --backup older --command record.json")).expect_code(0);
+    (cluster.run("local resume --dir . --backup older --last-command 2 --command record.json"))
+        .expect_code(0);
     assert_eq!(cluster.get_balance(2), "8654321.09");
 }

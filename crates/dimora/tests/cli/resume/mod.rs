@@ -4,7 +4,9 @@ mod kept_state;
 mod lost_commands;
 mod positions;
 mod records;
+mod refusals;
 mod running_watch;
+mod sources;
 
 use std::fs;
 
@@ -44,6 +46,15 @@ fn remove_directories(cluster: &Fixture, names: &[&str]) {
     for name in names {
         fs::remove_dir_all(cluster.get_path(name)).unwrap();
     }
+}
+
+/// Plans into `base` and `record.json`, in place of those of an earlier plan.
+fn run_plan(cluster: &Fixture, arguments: &str) -> Run {
+    let _ = fs::remove_dir_all(cluster.get_path("base"));
+    let _ = fs::remove_file(cluster.get_path("record.json"));
+    cluster.run(&format!(
+        "resume plan {arguments} --base base --output record.json --json {CLUSTER}"
+    ))
 }
 
 /// A clean stop writes the last certificate, so the backup keeps every transfer so far.
@@ -110,7 +121,7 @@ fn backup_alone_rolls_back_receipts_and_cursors_but_no_command() {
         .run("local resume --dir .")
         .expect_error(2, "no data directory or backup");
     cluster
-        .run("local resume --dir . --backup backup --command command-2.json")
+        .run("local resume --dir . --backup backup --last-command 3 --command command-2.json --allow-overdraft 2")
         .expect_code(0);
 
     verify_receipt(&cluster, 1).expect_code(0);
@@ -164,7 +175,7 @@ fn backup_alone_rolls_back_receipts_and_cursors_but_no_command() {
     // The next disaster loses the whole of era 1, with the commands that it has repeated.
     remove_directories(&cluster, &DATA_DIRECTORIES);
     cluster
-        .run("local resume --dir . --backup backup")
+        .run("local resume --dir . --backup backup --last-command 4 --allow-overdraft 2")
         .expect_code(0);
     assert_eq!(
         verify_receipt(&cluster, 20).expect_json(1)["reason"],

@@ -29,7 +29,7 @@ fn bare_sequence_number_after_the_base_is_refused() {
         "20.00"
     );
     remove_directories(&cluster, &DATA_DIRECTORIES);
-    (cluster.run("local resume --dir . --backup backup")).expect_code(0);
+    (cluster.run("local resume --dir . --backup backup --last-command 0")).expect_code(0);
 
     // A reader at the lost entry 2 must not skip the new one, however long the account has become.
     for number in [3, 4, 5] {
@@ -64,7 +64,7 @@ fn bare_sequence_number_after_the_base_is_refused() {
 
     // A second resumption makes the numbers of era 1 ambiguous too.
     remove_directories(&cluster, &DATA_DIRECTORIES);
-    (cluster.run("local resume --dir . --backup backup")).expect_code(0);
+    (cluster.run("local resume --dir . --backup backup --last-command 0")).expect_code(0);
     for number in [6, 7] {
         send_transfer(&cluster, number);
     }
@@ -77,7 +77,7 @@ fn text_statement_names_a_continuation_that_works_after_a_resumption() {
     send_transfer(&cluster, 1);
     create_backup(&cluster);
     remove_directories(&cluster, &DATA_DIRECTORIES);
-    (cluster.run("local resume --dir . --backup backup")).expect_code(0);
+    (cluster.run("local resume --dir . --backup backup --last-command 0")).expect_code(0);
     for number in [2, 3] {
         send_transfer(&cluster, number);
     }

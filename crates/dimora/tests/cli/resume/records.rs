@@ -10,10 +10,10 @@ use crate::administration::commands::{CLUSTER, run_as_operator};
 use crate::fixture::{Fixture, Run, wait_until};
 
 /// Dropping it kills the node.
-struct NodeProcess(Child);
+pub struct NodeProcess(Child);
 
 impl NodeProcess {
-    fn spawn(cluster: &Fixture, node: u32) -> Self {
+    pub fn spawn(cluster: &Fixture, node: u32) -> Self {
         let arguments = format!("node run --config node-{node}/node.toml");
         Self(cluster.build_command(&arguments).spawn().unwrap())
     }
@@ -36,7 +36,8 @@ fn receipt_shows_that_a_backup_lacks_blocks() {
     send_transfer(&cluster, 1);
     cluster.run("local stop --dir .").expect_code(0);
     let plan_era = |name: &str, arguments: &str| {
-        let command = format!("resume plan {arguments} --base {name} --output {name}.json");
+        let command =
+            format!("resume plan {arguments} --last-command 0 --base {name} --output {name}.json");
         cluster.run(&format!("{command} --json {CLUSTER}"))
     };
     cluster
@@ -45,7 +46,10 @@ fn receipt_shows_that_a_backup_lacks_blocks() {
     let old_height = plan_era("old", "backup").expect_json(0)["base_height"].as_u64();
     cluster.run("local start --dir .").expect_code(0);
     send_transfer(&cluster, 2);
-    let plan = plan_era("new", "backup --receipt receipt-2.json").expect_json(0);
+    let sources = "backup --receipt receipt-1.json --receipt receipt-2.json";
+    plan_era("new", sources).expect_error(2, "receipt-2.json shows block");
+    let waiver = "--partial-source receipt-2.json";
+    let plan = plan_era("new", &format!("{sources} {waiver}")).expect_json(0);
     assert_eq!(plan["base_height"].as_u64(), old_height);
     assert!(plan["unreached_height"].as_u64() > old_height, "{plan}");
 }
@@ -60,15 +64,17 @@ fn backup_from_before_a_revocation_needs_accept_revoked_keys() {
     cluster.write_file("old.toml", &cluster.read_file("cluster.toml"));
     remove_directories(&cluster, &["node-0", "node-1", "node-2", "node-3"]);
     cluster
-        .run("local resume --dir . --backup newer")
+        .run("local resume --dir . --backup newer --last-command 0")
         .expect_error(0, "to every bank");
     cluster.run("local stop --dir .").expect_code(0);
     let plan_era = |name: &str, arguments: &str| {
-        let command = format!("resume plan backup {arguments} --base {name} --output {name}.json");
+        let command = format!(
+            "resume plan backup --last-command 0 {arguments} --base {name} --output {name}.json"
+        );
         cluster.run(&format!("{command} --json {CLUSTER}"))
     };
     let expected = cluster
-        .run("resume plan backup --base old --output old.json --json --cluster old.toml")
+        .run("resume plan backup --last-command 0 --base old --output old.json --json --cluster old.toml")
         .expect_json(0)["base_height"]
         .clone();
     let plan = plan_era("accepted", "--accept-revoked-keys").expect_json(0);
@@ -85,7 +91,7 @@ fn record_needs_operators_and_nodes_and_is_replaced_if_a_node_holds_more() {
     remove_directories(&cluster, &["node-2/data", "node-3/data"]);
     cluster
         .run(&format!(
-            "resume plan backup --base low --output low.json {CLUSTER}"
+            "resume plan backup --last-command 0 --base low --output low.json {CLUSTER}"
         ))
         .expect_code(0);
     run_as_operator(&cluster, 1, "sign low.json").expect_code(0);
@@ -104,7 +110,7 @@ fn record_needs_operators_and_nodes_and_is_replaced_if_a_node_holds_more() {
         ))
         .expect_error(2, "3 different nodes");
 
-    cluster.run(&format!("resume plan backup low-0.json.report low-1.json.report --era 2 --base high --output high.json {CLUSTER}")).expect_code(0);
+    cluster.run(&format!("resume plan backup --last-command 0 low-0.json.report low-1.json.report --era 2 --base high --output high.json {CLUSTER}")).expect_code(0);
     for operator in [2, 3] {
         run_as_operator(&cluster, operator, "sign high.json").expect_code(0);
     }
@@ -138,7 +144,7 @@ fn node_that_returns_from_the_old_era_stops_and_then_joins_without_its_later_blo
     );
     cluster
         .run(&format!(
-            "resume plan backup --base low --output low.json {CLUSTER}"
+            "resume plan backup --last-command 0 --base low --output low.json {CLUSTER}"
         ))
         .expect_code(0);
     for operator in [1, 2] {
@@ -177,7 +183,8 @@ fn install_record_again(cluster: &Fixture) -> String {
     create_backup(cluster);
     remove_directories(cluster, &DATA_DIRECTORIES);
     let old_file = cluster.read_file("cluster.toml");
-    let plan = format!("resume plan backup --base low --output low.json {CLUSTER}");
+    let plan =
+        format!("resume plan backup --last-command 0 --base low --output low.json {CLUSTER}");
     cluster.run(&plan).expect_code(0);
     for operator in [1, 2] {
         run_as_operator(cluster, operator, "sign low.json").expect_code(0);
@@ -243,7 +250,7 @@ fn owner_who_has_lost_the_machine_installs_the_record_under_a_new_key() {
     (cluster.run(&init)).expect_error(2, "no node with the public key");
     (cluster.run(&format!("{init} --node 4"))).expect_error(2, "has 4 nodes");
     cluster.run(&format!("{init} --node 3")).expect_code(0);
-    let plan = "resume plan node-0/data --node-key 3=new.key.pub --base low --output low.json";
+    let plan = "resume plan node-0/data --last-command 0 --node-key 3=new.key.pub --base low --output low.json";
     cluster.run(&format!("{plan} {CLUSTER}")).expect_code(0);
     for operator in [1, 2] {
         run_as_operator(&cluster, operator, "sign low.json").expect_code(0);
