@@ -144,18 +144,9 @@ fn find_conditions(
         conditions.push((node, Problem::DuplicateProcess { node }));
     }
 
-    if is_next_block_pruned(local, synchronizer) || is_block_lost {
+    if synchronizer.block_sync().is_next_block_pruned() || is_block_lost {
         let height = local.delivery().height() + 1;
         conditions.push((env.node, Problem::BlockUnavailable { height }));
     }
     conditions
-}
-
-/// A peer that claims the next block and withholds it must not hide the cause. So it suffices
-/// that f+1 peers have pruned that block, and that no other has supplied it.
-fn is_next_block_pruned(local: LocalState, synchronizer: &Synchronizer) -> bool {
-    let next_height = local.delivery().height() + 1;
-    let pruned_count = count_claims(local, |it| it.first_block_height > next_height);
-    pruned_count >= local.env.committee.weak_quorum()
-        && synchronizer.block_sync().has_received_nothing()
 }

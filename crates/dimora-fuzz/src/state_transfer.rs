@@ -50,6 +50,7 @@ pub fn build_state_requests() -> Vec<StateRequest> {
             entry_count: 70,
         }),
         StateRequest::Evidence(View(0)),
+        StateRequest::Header(BLOCK_COUNT),
     ]
 }
 

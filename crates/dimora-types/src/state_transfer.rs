@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::block::BlockCertificate;
+use crate::block::{BlockCertificate, BlockHeader};
 use crate::committee::Committee;
 use crate::currency::Currency;
 use crate::encoding::decode_list;
@@ -44,6 +44,8 @@ pub enum StateRequest {
     /// Asks for the last chunks of the range.
     Chunks(ChunkRange),
     Evidence(View),
+    /// Asks for the receiver's own result of a block. A peer without one does not respond.
+    Header(Height),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -68,6 +70,7 @@ pub enum StateResponse {
         view: View,
         evidence: Option<Box<Evidence>>,
     },
+    Header(BlockHeader),
 }
 
 /// The first `entry_count` entries of an account.
@@ -103,16 +106,17 @@ pub struct LagEstimate {
     pub snapshot_bytes: u64,
 }
 
-/// The certified block after which the sender holds the state.
+/// The block after which the sender holds the state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotOffer {
     pub proposal: Arc<SignedProposal>,
+    /// It has no reply if the block is the sender's last and lacks a certificate, as after a power loss.
     pub certificate: Arc<BlockCertificate>,
     /// The size of the encoded ledger. No signature covers it.
     pub ledger_bytes: u64,
 }
 
-/// What the core knows while it is behind.
+/// What the core knows while its log or its execution is behind.
 #[derive(Clone, Debug)]
 pub struct LagReport {
     /// The block height that f+1 peers claim.

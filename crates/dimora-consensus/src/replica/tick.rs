@@ -108,8 +108,10 @@ impl Replica {
     fn report_lag(&mut self) {
         let block_sync = self.synchronizer.block_sync();
         let target_height = block_sync.target_height();
-        let is_next_block_unavailable = self.diagnosis.is_block_unavailable();
-        let is_behind = block_sync.needs_ranges() || is_next_block_unavailable;
+        let is_next_block_unavailable = self.diagnosis.is_block_unavailable() || block_sync.is_next_block_withheld();
+        let is_behind = block_sync.needs_ranges()
+            || is_next_block_unavailable
+            || block_sync.is_execution_stalled(self.env.uptime());
         if is_behind && self.poll_timer(Timer::LagReport) {
             let are_keys_confirmed = self.peers.key_lease().confirms_all_changes();
             self.outbox.push_effect(Effect::ReportLag(LagReport {

@@ -72,9 +72,13 @@ impl Synchronizer {
         }
         self.repair
             .fetch_certificates(local, &self.flow_controls, outbox);
-        let is_gap_in_memory =
-            !self.block_sync.is_active() || local.delivery().is_next_block_recent();
-        if is_gap_in_memory && !self.block_sync.is_paused() {
+        // A node that is far behind discards the live batches, and each fetch of one would bring all that
+        // the peer has in memory, outside its budget for catch-up.
+        let block_sync = &self.block_sync;
+        let is_gap_on_disk =
+            block_sync.is_active() || block_sync.is_far_behind() && block_sync.needs_ranges();
+        let is_gap_in_memory = !is_gap_on_disk || local.delivery().is_next_block_recent();
+        if is_gap_in_memory && !block_sync.is_paused() {
             self.repair
                 .fetch_chains(local, &mut self.flow_controls, outbox);
         }

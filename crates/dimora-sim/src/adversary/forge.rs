@@ -144,6 +144,7 @@ impl Behavior for Forge {
                 list.max_omitted_height = 0;
             }
             StateResponse::Evidence { evidence, .. } => *evidence = None,
+            StateResponse::Header(header) => *header = forge_header(header),
             StateResponse::Offer(_) | StateResponse::Ledger { .. } => {}
         }
     }

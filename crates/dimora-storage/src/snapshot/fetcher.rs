@@ -46,6 +46,8 @@ pub struct SnapshotFetcher {
     phase: Phase,
     progressed_at: Duration,
     retry_at: Duration,
+    /// The log's height when the current attempt began.
+    attempt_height: Height,
     /// The peers' height when they last lacked pages of a snapshot. They may still offer that snapshot.
     expired_below_height: Height,
     /// Set if a snapshot of the current attempt has expired.
@@ -69,6 +71,7 @@ impl SnapshotFetcher {
             phase: Phase::Idle,
             progressed_at: Duration::ZERO,
             retry_at: Duration::ZERO,
+            attempt_height: 0,
             expired_below_height: 0,
             has_expired: false,
             leftover_height: Some(reader.get_last_height()),
@@ -157,6 +160,7 @@ impl SnapshotFetcher {
                 );
                 self.phase = Phase::Ledger(LedgerFetch::default());
                 self.progressed_at = now;
+                self.attempt_height = last_height;
             }
             Phase::Idle => {
                 self.trigger.request_estimates(&self.peers, now, requests);
@@ -173,7 +177,12 @@ impl SnapshotFetcher {
                     let base_height = committee.era().record.base_height();
                     let recent_height = report.target_height.saturating_sub(MAX_SNAPSHOT_AGE);
                     let recent_height = recent_height.max(self.expired_below_height);
-                    let min_height = recent_height.max(last_height.max(base_height) + 1);
+                    // While execution waits the log keeps up with the peers', which have no later block.
+                    let useful_height = match self.reader.get_awaited_height() {
+                        Some(_) => self.attempt_height,
+                        None => last_height + 1,
+                    };
+                    let min_height = recent_height.max(useful_height).max(base_height + 1);
                     fetch.request_offers(&peers, min_height, now, requests);
                 }
                 fetch.request_chunks(weak_quorum, now, requests);
@@ -228,9 +237,13 @@ impl SnapshotFetcher {
                 self.trigger.record_estimate(peer, *estimate, now);
             }
             (StateResponse::Offer(offer), Phase::Ledger(fetch)) => {
-                let report = self.trigger.get_report(now);
-                if let Some(keys) = report.and_then(|it| it.confirmed_keys.as_ref()) {
+                if let Some(keys) = self.trigger.get_confirmed_keys(now) {
                     fetch.record_offer(peer, offer, keys);
+                }
+            }
+            (StateResponse::Header(header), Phase::Ledger(fetch)) => {
+                if let Some(keys) = self.trigger.get_confirmed_keys(now) {
+                    fetch.record_header(peer, header, keys);
                 }
             }
             (

@@ -1,6 +1,9 @@
 //! Collects the peers' offers, and fetches ledgers until one has its certified state hash.
 //!
 //! It fetches from one peer, and from a further one whenever all are slow. Of f+1 one is correct.
+//!
+//! An offer without replies counts once f+1 peers have sent its header under confirmed keys, since one of them has
+//! derived it. As with any block in its log, the node signs nothing until a commit certificate covers that chain.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +12,7 @@ use std::time::Duration;
 
 use dimora_ledger::Ledger;
 use dimora_types::{
-    ClusterFile, Committee, Height, LEDGER_CHUNK_BYTES, NodeId, SignedProposal, SnapshotOffer,
+    BlockHeader, ClusterFile, Committee, Height, LEDGER_CHUNK_BYTES, NodeId, SignedProposal, SnapshotOffer,
     StateRequest, admit_certificate, admit_proposal,
 };
 
@@ -40,6 +43,13 @@ struct Download {
     bytes: Vec<u8>,
 }
 
+/// An offer without replies.
+struct UnconfirmedOffer {
+    offer: SnapshotOffer,
+    /// The peers that have sent its header.
+    witnesses: BTreeSet<NodeId>,
+}
+
 #[derive(Default)]
 pub(super) struct LedgerFetch {
     /// The peers that have not responded to the last request for an offer. Only theirs are checked.
@@ -47,13 +57,14 @@ pub(super) struct LedgerFetch {
     min_height: Height,
     next_request_at: Duration,
     offers: BTreeMap<NodeId, SnapshotOffer>,
+    unconfirmed_offers: BTreeMap<NodeId, UnconfirmedOffer>,
     downloads: BTreeMap<NodeId, Download>,
     /// How often each peer has broken off a download. Otherwise hostile ones could do so in turns for ever.
     failure_counts: BTreeMap<NodeId, u32>,
 }
 
 impl LedgerFetch {
-    /// Asks each of `peers` for an offer, unless it has made one.
+    /// Asks each of `peers` for an offer, unless it has made one, and for the headers of the unconfirmed offers.
     pub fn request_offers(
         &mut self,
         peers: &[NodeId],
@@ -73,17 +84,49 @@ impl LedgerFetch {
             self.asked_peers.insert(peer);
             requests.push((peer, StateRequest::Offer { min_height }));
         }
+        let unconfirmed = self.unconfirmed_offers.values();
+        let heights: BTreeSet<_> = unconfirmed.map(|it| it.offer.proposal.height()).collect();
+        for height in heights {
+            let request = StateRequest::Header(height);
+            requests.extend(peers.iter().map(|peer| (*peer, request)));
+        }
     }
 
     /// `keys` must be confirmed.
     pub fn record_offer(&mut self, peer: NodeId, offer: &SnapshotOffer, keys: &Committee) {
         let is_valid = self.asked_peers.remove(&peer)
+            && !self.offers.contains_key(&peer)
             && offer.proposal.height() >= self.min_height
-            && admit_proposal(keys, &offer.proposal).is_ok()
-            && admit_certificate(keys, &offer.proposal, offer.certificate.clone()).is_some();
-        if is_valid {
-            self.offers.insert(peer, offer.clone());
+            && admit_proposal(keys, &offer.proposal).is_ok();
+        if !is_valid {
+            return;
         }
+        let header = &offer.certificate.header;
+        if admit_certificate(keys, &offer.proposal, offer.certificate.clone()).is_some() {
+            self.unconfirmed_offers.remove(&peer);
+            self.offers.insert(peer, offer.clone());
+        } else if offer.certificate.replies.is_empty()
+            && (header.height, header.chain_hash) == (offer.proposal.height(), offer.proposal.digest())
+            && (self.unconfirmed_offers.get(&peer))
+                .is_none_or(|earlier| earlier.offer.certificate.header != *header)
+        {
+            let unconfirmed = UnconfirmedOffer {
+                offer: offer.clone(),
+                witnesses: BTreeSet::new(),
+            };
+            self.unconfirmed_offers.insert(peer, unconfirmed);
+        }
+    }
+
+    /// `keys` must be confirmed.
+    pub fn record_header(&mut self, peer: NodeId, header: &BlockHeader, keys: &Committee) {
+        let confirmed = self.unconfirmed_offers.extract_if(.., |_, it| {
+            if it.offer.certificate.header == *header {
+                it.witnesses.insert(peer);
+            }
+            it.witnesses.len() >= keys.weak_quorum()
+        });
+        (self.offers).extend(confirmed.map(|(owner, it)| (owner, it.offer)));
     }
 
     pub fn request_chunks(&mut self, weak_quorum: usize, now: Duration, requests: &mut Requests) {
@@ -108,7 +151,9 @@ impl LedgerFetch {
     }
 
     fn select_offer(&self, weak_quorum: usize) -> Option<(NodeId, &SnapshotOffer)> {
-        let mut sizes: Vec<_> = self.offers.values().map(|it| it.ledger_bytes).collect();
+        let unconfirmed = self.unconfirmed_offers.values().map(|it| &it.offer);
+        let offers = self.offers.values().chain(unconfirmed);
+        let mut sizes: Vec<_> = offers.map(|it| it.ledger_bytes).collect();
         sizes.sort_unstable();
         let confirmed_bytes = sizes.iter().rev().nth(weak_quorum - 1).unwrap_or(&0);
         let allowed_sizes = 1..=UNCONFIRMED_LEDGER_BYTES.max(confirmed_bytes.saturating_mul(2));

@@ -1,7 +1,7 @@
 //! Fetches the state from the peers instead of executing the blocks that lead to it.
 //!
 //! A snapshot is the encoded ledger after one block, and the pages of its id log and permanent log.
-//! Invariant (T1): f+1 replies under confirmed keys prove the ledger's state hash, and the ledger's digests
+//! Invariant (T1): the replies or headers of f+1 nodes under confirmed keys prove the ledger's state hash, and its digests
 //! prove the pages. The account history and the evidence are no part of it, and follow later.
 //!
 //! [`SnapshotFetcher`] writes the files beside those of the running store, under [`SNAPSHOT_PREFIX`], and the

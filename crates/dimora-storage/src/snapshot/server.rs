@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use dimora_ledger::ID_PAGE_BYTES;
 use dimora_types::{
-    Height, LEDGER_CHUNK_BYTES, LagEstimate, NodeId, PageList, PageRange, SnapshotOffer,
+    BlockCertificate, Height, LEDGER_CHUNK_BYTES, LagEstimate, NodeId, PageList, PageRange, SnapshotOffer,
     StateRequest, StateResponse,
 };
 
@@ -129,6 +129,10 @@ impl StateServer {
                 self.hold_response(peer, StateResponse::Evidence { view, evidence });
                 None
             }
+            // It is not held, since after a restart of all nodes agreement needs the peer that asks.
+            StateRequest::Header(height) => {
+                self.reader.read_header(height)?.map(StateResponse::Header)
+            }
         })
     }
 
@@ -158,15 +162,17 @@ impl StateServer {
         now: Duration,
     ) -> Result<Option<Arc<LoadedOffer>>> {
         let held_offers = self.offers.values().map(|(loaded, _)| loaded);
-        let newest = held_offers.max_by_key(|loaded| loaded.height());
+        let last_height = self.reader.get_last_height();
+        let is_current = |loaded: &&Arc<LoadedOffer>| {
+            !loaded.offer.certificate.replies.is_empty() || loaded.height() == last_height
+        };
+        let newest = (held_offers.filter(is_current)).max_by_key(|loaded| loaded.height());
         if let Some(loaded) = newest.filter(|loaded| loaded.height() >= min_height) {
             return Ok(Some(loaded.clone()));
         }
         let checkpoint_height = self.reader.state.checkpoint.get_height();
-        if checkpoint_height < min_height
-            || self.reader.read_certificate(checkpoint_height)?.is_none()
-        {
-            if self.reader.get_last_height() >= min_height {
+        if checkpoint_height < min_height || self.find_certificate(checkpoint_height)?.is_none() {
+            if last_height >= min_height {
                 self.request_checkpoint(now);
             }
             return Ok(None);
@@ -179,12 +185,24 @@ impl StateServer {
         Ok(loaded.map(Arc::new))
     }
 
+    /// The last block gets one without replies if it has none. No later checkpoint is possible until the next
+    /// block, which may need the vote of the peer that asks.
+    fn find_certificate(&self, height: Height) -> Result<Option<Arc<BlockCertificate>>> {
+        let certificate = self.reader.read_certificate(height)?;
+        if certificate.is_some() || height != self.reader.get_last_height() {
+            return Ok(certificate);
+        }
+        let replies = Vec::new();
+        let header = self.reader.read_header(height)?;
+        Ok(header.map(|header| Arc::new(BlockCertificate { header, replies })))
+    }
+
     /// The checkpoint's other fields stay here: they hold the secret of this node's index.
     fn load_offer(&self) -> Result<Option<LoadedOffer>> {
         let Some(checkpoint) = retry_read(|| read_checkpoint(&self.reader.log.directory))? else {
             return Ok(None);
         };
-        let certificate = self.reader.read_certificate(checkpoint.height())?;
+        let certificate = self.find_certificate(checkpoint.height())?;
         let Some((proposal, certificate)) = checkpoint.last_proposal.zip(certificate) else {
             return Ok(None);
         };

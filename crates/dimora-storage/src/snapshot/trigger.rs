@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dimora_types::{Height, LagEstimate, LagReport, NodeId, StateRequest};
+use dimora_types::{Committee, Height, LagEstimate, LagReport, NodeId, StateRequest};
 
 use super::Requests;
 use crate::reader::Reader;
@@ -23,8 +23,8 @@ const DECISION_TIMEOUT: Duration = Duration::from_secs(3);
 /// An empty node has no history to lose, so its threshold is lower by this factor.
 const EMPTY_THRESHOLD_DIVISOR: u64 = 16;
 
-/// How long execution waits for a block that the peers have pruned, since a repair of pages may end the wait.
-const AWAITED_BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long execution waits for a block that the peers have pruned, if a repair of pages may end the wait.
+const PAGE_REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Trigger {
     reader: Reader,
@@ -69,6 +69,10 @@ impl Trigger {
         (now < *reported_at + REPORT_LIFETIME).then_some(report)
     }
 
+    pub fn get_confirmed_keys(&self, now: Duration) -> Option<&Committee> {
+        self.get_report(now)?.confirmed_keys.as_deref()
+    }
+
     pub fn record_estimate(&mut self, peer: NodeId, estimate: LagEstimate, now: Duration) {
         let LagEstimate {
             missing_log_bytes,
@@ -94,7 +98,10 @@ impl Trigger {
 
     pub fn needs_snapshot(&self, now: Duration) -> bool {
         let is_execution_blocked =
-            (self.awaited_block).is_some_and(|(_, since)| now >= since + AWAITED_BLOCK_TIMEOUT);
+            self.awaited_block.is_some_and(|(_, since)| {
+            !self.reader.is_awaiting_pages() || now >= since + PAGE_REPAIR_TIMEOUT
+        });
+        let is_execution_blocked = is_execution_blocked && self.reader.get_awaited_height().is_some();
         self.get_report(now).is_some_and(|report| {
             report.is_next_block_unavailable || is_execution_blocked || self.has_verdict(true, now)
         })

@@ -18,6 +18,7 @@ use crate::execution::Delivery;
 use crate::local_state::LocalState;
 use crate::outbox::Outbox;
 use crate::tally::find_nth_highest;
+use crate::timers::ConditionTimer;
 use proposal_search::{MAX_ATTESTED_DISTANCE, ProposalSearch};
 use range_size::{RangeLimits, RangeSizer};
 pub use sources::MAX_QUEUED_RANGE_COUNT;
@@ -28,6 +29,18 @@ use stall::Stall;
 /// smaller gaps are filled. That distance stays within these numbers of blocks.
 const MIN_START_DISTANCE: Height = 16;
 const MAX_START_DISTANCE: Height = 64;
+
+/// Execution that has not advanced for this long may wait for blocks that only a snapshot can replace.
+const EXECUTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the responsive peers announce about the next block.
+#[derive(Clone, Copy, Debug, Default)]
+struct NextBlockClaims {
+    /// Set if f+1 peers have pruned it.
+    is_pruned: bool,
+    /// Set if a peer has it in its log.
+    is_claimed: bool,
+}
 
 /// The state of the wait for the oldest range, or without one for the next block.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,6 +56,9 @@ pub struct BlockSync {
     sizer: RangeSizer,
     search: ProposalSearch,
     stall: Stall,
+    claims: NextBlockClaims,
+    /// The executed height, while a later block is delivered.
+    executed_height: ConditionTimer<Height>,
     /// The height of the last block when the current timeout began, and the uptime then.
     waiting_height: Height,
     waiting_since: Duration,
@@ -62,6 +78,8 @@ impl BlockSync {
             sizer: RangeSizer::default(),
             search: ProposalSearch::default(),
             stall: Stall::new(node_count),
+            claims: NextBlockClaims::default(),
+            executed_height: ConditionTimer::default(),
             waiting_height: 0,
             waiting_since: Duration::ZERO,
             target_height: 0,
@@ -105,9 +123,20 @@ impl BlockSync {
         self.is_pause_requested && self.needs_ranges
     }
 
-    /// Returns true if the next block has timed out once per node, and none of its data has arrived meanwhile.
-    pub fn has_received_nothing(&self) -> bool {
-        self.stall.has_received_nothing()
+    /// A peer that claims the next block and withholds it must not hide the cause. So it suffices
+    /// that f+1 peers have pruned that block, and that no other supplies it.
+    pub fn is_next_block_pruned(&self) -> bool {
+        self.claims.is_pruned && self.stall.has_received_nothing(self.claims.is_claimed)
+    }
+
+    /// Like [`Self::is_next_block_pruned`], but it ignores the walk. A false claim of the next block would
+    /// otherwise delay the snapshot until the node has walked the other peers' whole log.
+    pub fn is_next_block_withheld(&self) -> bool {
+        self.claims.is_pruned && self.stall.is_block_withheld()
+    }
+
+    pub fn is_execution_stalled(&self, uptime: Duration) -> bool {
+        self.executed_height.get_elapsed(uptime) >= EXECUTION_TIMEOUT
     }
 
     /// Returns the greatest height at which replies prove a block. A forged block above the true ones would
@@ -135,6 +164,10 @@ impl BlockSync {
             self.target_height.max(delivery.committed_height()) > height + 2 * window;
 
         self.sizer.record_height(local.env.uptime(), height);
+        self.claims = collect_next_block_claims(local);
+        let executed_height = local.execution.replies().executed_height();
+        let is_unchanged = |it: &Height| *it == executed_height && executed_height < height;
+        (self.executed_height).update_subject(executed_height, is_unchanged, local.env.uptime());
 
         let needs_ranges = self.target_height > height + get_start_distance(delivery).min(window);
         self.needs_ranges = needs_ranges;
@@ -150,6 +183,15 @@ impl BlockSync {
         self.search.expire_lookahead(height, needs_proposals);
 
         let wait = self.update_wait(local);
+        if self.claims.is_pruned && !self.claims.is_claimed {
+            // No fetch from a log can lead to the next block, and each makes a peer read whole blocks.
+            if wait == Wait::TimedOut {
+                self.stall.record_timeout(local);
+            }
+            self.sources.remove_ranges(Height::MAX);
+            self.search = ProposalSearch::default();
+            return;
+        }
         if wait == Wait::TimedOut {
             self.handle_timeout(local, has_near_gap, flow_controls, outbox);
         } else {
@@ -254,6 +296,19 @@ impl BlockSync {
 
 fn get_start_distance(delivery: &Delivery) -> Height {
     (delivery.estimate_recent_block_count() / 2).clamp(MIN_START_DISTANCE, MAX_START_DISTANCE)
+}
+
+fn collect_next_block_claims(local: LocalState) -> NextBlockClaims {
+    let next_height = local.delivery().height() + 1;
+    let (mut pruned_count, mut is_claimed) = (0, false);
+    for (_, progress) in local.peers.get_responsive(local.env.uptime()) {
+        pruned_count += usize::from(progress.first_block_height > next_height);
+        is_claimed |= (progress.first_block_height..=progress.block_height).contains(&next_height);
+    }
+    NextBlockClaims {
+        is_pruned: pruned_count >= local.env.committee.weak_quorum(),
+        is_claimed,
+    }
 }
 
 fn find_target_height(local: LocalState) -> Height {

@@ -4,11 +4,17 @@ use dimora_types::{Height, NodeId, Tip};
 
 use crate::local_state::LocalState;
 
-/// What changes as the next block's data arrives.
+/// The timeouts without data after which a block that no peer claims is unavailable. The peers may still have
+/// it in memory.
+const UNCLAIMED_TIMEOUT_COUNT: u64 = 2;
+
+/// The least number of timeouts without data after which a peer that claims the block counts as withholding it.
+const MIN_WITHHELD_TIMEOUT_COUNT: u64 = 10;
+
+/// What changes as the next block's batches arrive.
 #[derive(Debug, Default, PartialEq, Eq)]
 struct FetchPosition {
     block_height: Height,
-    missing_proposal: Option<Tip>,
     /// How far each lane has no gap, up to the lowest committed cut. Live batches extend a lane without one.
     complete_heights: Vec<Height>,
 }
@@ -21,6 +27,9 @@ pub struct Stall {
     /// The position at the last timeout, and the timeouts in a row that found it.
     last_position: FetchPosition,
     unchanged_count: u64,
+    /// The same for the proposal that the walk has reached. Its count is at most `unchanged_count`.
+    last_missing_proposal: Option<Tip>,
+    idle_walk_count: u64,
 }
 
 impl Stall {
@@ -30,6 +39,8 @@ impl Stall {
             timeout_count: 0,
             last_position: FetchPosition::default(),
             unchanged_count: 0,
+            last_missing_proposal: None,
+            idle_walk_count: 0,
         }
     }
 
@@ -50,14 +61,19 @@ impl Stall {
         let owners = local.env.committee.nodes();
         let position = FetchPosition {
             block_height: local.delivery().height(),
-            missing_proposal: local.delivery().find_missing_ancestor(),
             complete_heights: owners.map(find_complete_height).collect(),
         };
         if position != self.last_position {
             self.last_position = position;
             self.unchanged_count = 0;
         }
+        let missing_proposal = local.delivery().find_missing_ancestor();
+        if self.unchanged_count == 0 || missing_proposal != self.last_missing_proposal {
+            self.last_missing_proposal = missing_proposal;
+            self.idle_walk_count = 0;
+        }
         self.unchanged_count += 1;
+        self.idle_walk_count += 1;
         self.timeout_count += 1;
     }
 
@@ -66,7 +82,20 @@ impl Stall {
         self.timeout_count >= self.node_count
     }
 
-    pub fn has_received_nothing(&self) -> bool {
-        self.has_asked_every_peer() && self.unchanged_count >= self.node_count
+    /// Returns true if neither a batch nor a proposal that could lead to the next block arrives.
+    pub fn has_received_nothing(&self, is_block_claimed: bool) -> bool {
+        match is_block_claimed {
+            true => self.has_asked_every_peer() && self.idle_walk_count >= self.node_count,
+            false => self.count_timeouts_without_batch() >= UNCLAIMED_TIMEOUT_COUNT,
+        }
+    }
+
+    /// Returns true if every peer has had the time to supply a batch of the next block, and none has.
+    pub fn is_block_withheld(&self) -> bool {
+        self.count_timeouts_without_batch() >= self.node_count.max(MIN_WITHHELD_TIMEOUT_COUNT)
+    }
+
+    fn count_timeouts_without_batch(&self) -> u64 {
+        self.unchanged_count.min(self.timeout_count)
     }
 }
