@@ -241,6 +241,20 @@ tests:
 
   - interval: 10s
     input_series:
+      - { series: 'dimora_problems{kind="refilling_history",instance="bad"}', values: 4x200 }
+      - { series: 'dimora_quorum_margin{instance="bad"}', values: 0x200 }
+      - { series: 'dimora_problems{kind="refilling_history",instance="good"}', values: 0x200 }
+      - { series: 'dimora_quorum_margin{instance="good"}', values: 4x200 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DimoraNodeRefilling",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+      - expr: count by (instance) (ALERTS{alertname=~"DimoraQuorumMarginLow|DimoraProblem",alertstate="firing"})
+        eval_time: 33m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
       - { series: 'dimora_backup_age_seconds{instance="bad"}', values: 1e18x200 }
       - { series: 'dimora_backup_age_seconds{instance="good"}', values: 86400+10x200 }
     promql_expr_test:

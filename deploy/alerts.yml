@@ -37,11 +37,11 @@ groups:
           summary: "Banks wait over 1 s or are refused on {{ $labels.instance }}"
 
       - alert: DimoraQuorumMarginLow
-        expr: dimora_voting_nodes == dimora_quorum_nodes
+        expr: dimora_voting_nodes == dimora_quorum_nodes or dimora_quorum_margin == 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The ledger stalls if one more node fails, as seen by {{ $labels.instance }}"
+          summary: "No further node may fail, as seen by {{ $labels.instance }}"
 
       - alert: DimoraNodeNotVoting
         expr: dimora_role{role="voting"} == 0
@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} knows only {{ $value }} nodes that hold the oldest blocks, fewer than f+1"
 
+      - alert: DimoraNodeRefilling
+        expr: dimora_problems{kind="refilling_history"} > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes still refill their history, as seen by {{ $labels.instance }}; empty no other disk"
+
       - alert: DimoraBackupOld
         expr: dimora_backup_age_seconds > 2 * 86400
         for: 30m
@@ -136,7 +143,7 @@ groups:
           summary: "{{ $labels.instance }} has no backup from the last two days"
 
       - alert: DimoraProblem
-        expr: dimora_problems{kind!~"unfinished_key_change|incomplete_history"} > 0
+        expr: dimora_problems{kind!~"unfinished_key_change|incomplete_history|refilling_history"} > 0
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -211,7 +211,9 @@ impl ClientError {
     pub fn is_pruned(&self) -> bool {
         matches!(
             self,
-            Self::Refused(Refusal::Pruned) | Self::PeriodPruned { .. } | Self::CursorPruned { .. }
+            Self::Refused(Refusal::Pruned | Refusal::Lost)
+                | Self::PeriodPruned { .. }
+                | Self::CursorPruned { .. }
         )
     }
 

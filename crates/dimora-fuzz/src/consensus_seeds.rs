@@ -155,15 +155,18 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
             filter: BatchFilter::default(),
         }),
         PeerMessage::Fetch(Fetch::Tips(vec![(NodeId(0), 1)])),
-        PeerMessage::Service(Arc::new(ServiceStatus {
-            version: "0.3.0".parse().expect("the label is valid"),
-            rates: Some(TransferRates::default()),
-            refused_per_s: 1,
-            max_wait_ms: 2,
-            last_block_age_ms: 3,
-            oldest_block_height: 1,
-            backup_age_s: Some(4),
-        })),
+        PeerMessage::Service {
+            is_refilling: true,
+            status: Arc::new(ServiceStatus {
+                version: "0.3.0".parse().expect("the label is valid"),
+                rates: Some(TransferRates::default()),
+                refused_per_s: 1,
+                max_wait_ms: 2,
+                last_block_age_ms: 3,
+                oldest_block_height: 1,
+                backup_age_s: Some(4),
+            }),
+        },
         PeerMessage::Prefetch(Arc::new(RequestKeys {
             request_digest: tip.digest,
             window_keys: vec![key],

@@ -51,6 +51,10 @@ pub fn build_state_requests() -> Vec<StateRequest> {
         }),
         StateRequest::Evidence(View(0)),
         StateRequest::Header(BLOCK_COUNT),
+        StateRequest::Outcomes(RecordPosition {
+            height: 1,
+            part_index: 0,
+        }),
     ]
 }
 

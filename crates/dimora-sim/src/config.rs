@@ -5,7 +5,7 @@ use std::time::Duration;
 use dimora_consensus::Config;
 use dimora_dispatch::DispatchConfig;
 use dimora_service::BankLimits;
-use dimora_storage::StoreOptions;
+use dimora_storage::{Retention, StoreOptions};
 use dimora_types::DEFAULT_ID_WINDOW;
 
 use crate::network::Topology;
@@ -20,6 +20,8 @@ pub struct SimulationConfig {
     pub store: StoreOptions,
     /// If set, a node that is behind fetches a snapshot by this threshold. Otherwise it only fetches blocks.
     pub snapshot_lag_bytes: Option<u64>,
+    /// Of every node. With pruning a node that is behind needs `snapshot_lag_bytes`.
+    pub retention: Retention,
     /// A group commit takes from half to one and a half times this long.
     pub disk_latency: Duration,
     /// How many times a checkpoint of the journal waits for a slow disk. A real one takes three syncs.
@@ -88,6 +90,7 @@ impl SimulationConfig {
                 ..StoreOptions::default()
             },
             snapshot_lag_bytes: None,
+            retention: Retention::KeepAll,
             disk_latency: Duration::from_millis(1),
             checkpoint_sync_count: 1,
             disk_time_per_byte: Duration::ZERO,

@@ -19,7 +19,7 @@ use crate::options::StoreOptions;
 use crate::outcomes::OutcomeLog;
 use crate::reader::{Reader, StoreSettings};
 use crate::staging::open_committed;
-use crate::state::{StoredHistory, StoredState};
+use crate::state::{StoredHistory, StoredState, retry_read};
 use crate::verify::{BlockGroups, Replay, VerifyError, VerifyOptions, find_certificate, open_log};
 
 /// Proving an entry by its running hash takes about as long as deriving this many by a replay.
@@ -57,13 +57,23 @@ impl LedgerCopy {
         let directory =
             open_committed(&DataDirectory::new(disk.clone(), *cluster.cluster_id(), 0))?;
         let (_, manifest) = check_completeness(&directory)?;
-        let mut base = tolerate_damage(StoredState::read(&directory, cluster))?.flatten();
-        let history = match scope {
-            CopyScope::State => None,
-            _ => tolerate_damage(StoredHistory::read(&directory))?.flatten(),
-        };
-        let log = Arc::new(LogReader::open(directory, options.archive.clone())?);
-        log.split_at_gaps()?;
+        let (mut base, history, log) = retry_read(|| {
+            let base = tolerate_damage(StoredState::read(&directory, cluster))?.flatten();
+            let history = match scope {
+                CopyScope::State => None,
+                _ => tolerate_damage(StoredHistory::read(&directory))?.flatten(),
+            };
+            let log = Arc::new(LogReader::open(directory.clone(), options.archive.clone())?);
+            log.split_at_gaps()?;
+            // The node may prune while the caller reads.
+            log.pin_segments(log.list_segments())?;
+            match &base {
+                Some(base) if base.ledger.height() + 1 < log.get_first_height() => {
+                    Err(StorageError::MissingBlock(base.ledger.height() + 1))
+                }
+                _ => Ok((base, history, log)),
+            }
+        })?;
         open_log(&log, 0, &manifest)?;
         let certificate = (find_certificate(&log, cluster)?.0).ok_or(VerifyError::NoCertificate)?;
         let last_height = certificate.header.height;
@@ -73,7 +83,7 @@ impl LedgerCopy {
             (CopyScope::BankHistory(alias), Some(base)) => find_bank(&base.ledger, alias),
             _ => None,
         };
-        if log.get_first_height() == 1 {
+        if log.is_replayable() {
             let is_base_sufficient = match (&base, &history, bank) {
                 (Some(base), Some(history), Some(bank)) => {
                     can_skip_replay(&base.ledger, history, bank, &log)?

@@ -76,6 +76,12 @@ pub enum StorageError {
          again once the device works. If the error lasts, rename both with the suffix .damaged"
     )]
     UnreadableHistory,
+    #[error(
+        "neither current-era nor its copy can be read ({0}), so the node cannot tell the era of its votes. If \
+         that lasts, run `dimora backup restore` with this data directory as the backup and without --previous, \
+         and start the node on the result; it keeps its blocks, and votes once 2f+1 other nodes do"
+    )]
+    DamagedEra(Box<Self>),
     #[error("the target directory must be empty, but it holds {0}")]
     NonEmptyTarget(String),
     #[error(
@@ -307,7 +313,10 @@ pub(crate) fn tolerate_damage<T>(result: Result<T>) -> Result<Option<T>> {
 pub(crate) fn catch_damage<T>(result: Result<T>) -> Result<Result<T>> {
     match result {
         Err(error) if error.is_damage() => {
-            tracing::warn!(%error, "stored data is damaged");
+            // A block is also missing if it is pruned, skipped or not ordered yet. The scrub reports a lost one.
+            if !matches!(error, StorageError::MissingBlock(_)) {
+                tracing::warn!(%error, "stored data is damaged");
+            }
             Ok(Err(error))
         }
         other => other.map(Ok),

@@ -277,7 +277,7 @@ impl Executor {
 
     /// Returns false if the state is still a placeholder.
     fn reopen_state(&mut self) -> Result<bool> {
-        let is_throttled = self.source.options.uses_threads && self.log.get_first_height() > 1;
+        let is_throttled = self.source.options.uses_threads && !self.log.is_replayable();
         let is_repaired = || !self.source.shared.checkpoint.is_unusable();
         if (self.reopen_at)
             .is_some_and(|time| !is_throttled || time <= Instant::now() || is_repaired())
@@ -425,7 +425,9 @@ impl Executor {
         }
         let first_height = self.log.get_first_height();
         let start = Instant::now();
-        let state = self.source.rebuild_state(damage, first_height == 1)?;
+        let state = self
+            .source
+            .rebuild_state(damage, self.log.is_replayable())?;
         if state.is_none() && !self.waits_for_pages {
             return Err(StorageError::IncompleteLog(1));
         }
@@ -441,11 +443,7 @@ impl Executor {
 
 fn open_state(log: &LogReader, source: &StateSource) -> Result<(State, Option<Instant>)> {
     let start = Instant::now();
-    ensure_state(
-        source.open_state(log.get_first_height() == 1)?,
-        source,
-        start,
-    )
+    ensure_state(source.open_state(log.is_replayable())?, source, start)
 }
 
 /// Returns `state`, or else a placeholder with the time of the next attempt. The last one began at `start`.

@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage};
+use crate::height_ranges::HeightRanges;
 use crate::layout::HEADER_NAMES;
 use crate::log::LogReader;
-use crate::unconfirmed::UnconfirmedHeights;
+use crate::unconfirmed::{read_unconfirmed_heights, write_unconfirmed_heights};
 
 /// Bounds a file, which a lookup reads whole, to half a megabyte.
 const FILE_HEIGHT_COUNT: Height = 4096;
@@ -29,7 +30,7 @@ type Headers = BTreeMap<Height, BlockHeader>;
 pub(crate) struct HeaderStore {
     directory: DataDirectory,
     unsaved: Mutex<Headers>,
-    unconfirmed: Mutex<UnconfirmedHeights>,
+    unconfirmed: Mutex<HeightRanges>,
     /// Set when a file is found damaged or a header is asked for in vain, and cleared once an execution
     /// from block 1 has derived them all.
     pub has_lost_headers: AtomicBool,
@@ -44,7 +45,7 @@ fn compute_first_height(height: Height) -> Height {
 impl HeaderStore {
     pub fn open(directory: DataDirectory) -> Result<Self> {
         Ok(Self {
-            unconfirmed: Mutex::new(UnconfirmedHeights::read(&directory)?),
+            unconfirmed: Mutex::new(read_unconfirmed_heights(&directory)?),
             directory,
             unsaved: Mutex::default(),
             has_lost_headers: AtomicBool::new(false),
@@ -78,9 +79,9 @@ impl HeaderStore {
         self.replace_unconfirmed(unconfirmed)
     }
 
-    fn replace_unconfirmed(&self, unconfirmed: UnconfirmedHeights) -> Result<()> {
+    fn replace_unconfirmed(&self, unconfirmed: HeightRanges) -> Result<()> {
         if unconfirmed != *self.unconfirmed.lock() {
-            unconfirmed.write(&self.directory)?;
+            write_unconfirmed_heights(&self.directory, &unconfirmed)?;
             *self.unconfirmed.lock() = unconfirmed;
         }
         Ok(())

@@ -8,6 +8,7 @@
 mod backup;
 mod commit;
 mod copy;
+mod coverage;
 mod directory;
 mod disk;
 mod era;
@@ -16,6 +17,7 @@ mod executed_block;
 mod executor;
 mod file_monitor;
 mod headers;
+mod height_ranges;
 mod identity;
 mod ids;
 mod index;
@@ -46,6 +48,7 @@ pub use backup::{
     RestoreReport, create_backup, record_backup_time, restore_backup,
 };
 pub use copy::{CopyScope, LedgerCopy};
+pub use coverage::Coverage;
 pub use dimora_ledger::ID_PAGE_BYTES;
 pub use dimora_ledger::{Deferred, list_request_keys};
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
@@ -54,6 +57,7 @@ pub use error::StorageError;
 pub use executed_block::{ExecutedBlock, RequestOutcome};
 pub use executor::Executor;
 pub use file_monitor::FileMonitor;
+pub use height_ranges::HeightRanges;
 pub use layout::is_kept_by_restore;
 pub use log::SenderCache;
 pub use maintenance::{

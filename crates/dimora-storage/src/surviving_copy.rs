@@ -8,6 +8,7 @@ use dimora_types::{
     Block, BlockCertificate, BlockHeader, ClusterFile, Height, NodeId, SignedBatch, SignedProposal,
 };
 
+use crate::coverage::Coverage;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
 use crate::error::{Result, tolerate_damage};
@@ -16,7 +17,9 @@ use crate::identity::read_proven_node;
 use crate::journal::Journal;
 use crate::layout::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME, is_store_file};
 use crate::log::LogReader;
+use crate::outcomes::OutcomeLog;
 use crate::staging::open_committed;
+use crate::state::{StoredHistory, read_checkpoint};
 
 pub struct SurvivingCopy {
     pub disk: Arc<dyn Disk>,
@@ -69,6 +72,25 @@ impl SurvivingCopy {
     /// Returns the maximal ranges of stored blocks, in ascending order.
     pub fn list_block_ranges(&self) -> Result<Vec<RangeInclusive<Height>>> {
         self.log.list_block_ranges()
+    }
+
+    /// It reads every segment's table and every file of outcomes, but checks no block and no entry.
+    pub fn read_coverage(&self) -> Result<Coverage> {
+        let directory = &self.log.directory;
+        let end_height = self.log.get_last_height() + 1;
+        let checkpoint = tolerate_damage(read_checkpoint(directory))?.flatten();
+        let checkpoint_height = checkpoint.map_or(0, |checkpoint| checkpoint.height());
+        let history = tolerate_damage(StoredHistory::read(directory))?.flatten();
+        let lost_height = history.map_or(checkpoint_height, |it| it.checkpoint.lost_height);
+        let mut outcomes = OutcomeLog::open(directory.clone())?.read_stored_ranges()?;
+        outcomes.insert(checkpoint_height + 1..end_height);
+        let block_ranges = self.list_block_ranges()?.into_iter();
+        Ok(Coverage {
+            end_height,
+            blocks: block_ranges.map(|it| *it.start()..it.end() + 1).collect(),
+            entries: (lost_height.min(checkpoint_height) + 1..end_height).into(),
+            outcomes,
+        })
     }
 
     /// Returns the first and the last block. Those in between may be missing.

@@ -228,9 +228,23 @@ pub enum Refusal {
     Pruned,
     #[error("the request is malformed: {0}")]
     Malformed(String),
+    /// From wire version 4 on.
+    #[error(
+        "the node has lost the outcomes of a block that it has not pruned, and too few nodes hold them \
+         to replace them"
+    )]
+    Lost,
 }
 
 impl Refusal {
+    /// Returns the nearest refusal that a client of `wire_version` can decode.
+    pub fn convert_to_version(self, wire_version: u16) -> Self {
+        match self {
+            Self::Lost if wire_version < 4 => Self::Pruned,
+            other => other,
+        }
+    }
+
     /// Returns true if the same node may accept the same message later.
     pub fn is_transient(&self) -> bool {
         matches!(

@@ -67,8 +67,12 @@ pub enum PeerMessage {
     ProbeResponse(Arc<ProbeResponse>),
     /// Travels behind the answer to a bulk fetch, and so shows that the link has drained.
     EndOfAnswer(FetchId),
-    /// For operators only. The core neither sends nor reads it.
-    Service(Arc<ServiceStatus>),
+    /// For operators and for maintenance. The core neither sends nor reads it.
+    Service {
+        status: Arc<ServiceStatus>,
+        /// Set while the sender fetches or rebuilds history that it must hold.
+        is_refilling: bool,
+    },
     /// For a snapshot or a repair of pages. The core neither sends nor reads these two.
     StateRequest(StateRequest),
     StateResponse(Arc<StateResponse>),

@@ -51,8 +51,9 @@ pub enum Problem {
     )]
     AwaitingRepair { height: Height },
     #[error(
-        "this node lacks some account history or evidence; it rebuilds them once it has every \
-         block and free space, and otherwise banks read them from other nodes"
+        "this node lacks some old blocks, account entries, outcomes or evidence; it regains them from \
+         its peers if they have them and it has free space, and otherwise an old data directory or a \
+         backup may hold the last copy, so delete none"
     )]
     IncompleteHistory,
     #[error(
@@ -102,11 +103,16 @@ pub enum Problem {
          blocks are not served; check the archive's mount"
     )]
     StalledArchive,
+    #[error(
+        "node {node} still fetches or rebuilds history that it must hold, so it counts as failed even \
+         if it votes; until that ends, empty no other disk and keep every old data directory"
+    )]
+    RefillingHistory { node: NodeId },
 }
 
 impl Problem {
     /// The kinds whose series the `problems` metric has from the start.
-    pub const KINDS: [&str; 14] = [
+    pub const KINDS: [&str; 15] = [
         "wrong_clock",
         "duplicate_process",
         "block_unavailable",
@@ -121,6 +127,7 @@ impl Problem {
         "pruning_not_permitted",
         "missing_file",
         "stalled_archive",
+        "refilling_history",
     ];
 
     /// Returns the oldest supported client wire version that can decode this problem.
@@ -141,6 +148,7 @@ impl Problem {
             | Self::PruningNotPermitted
             | Self::MissingFile
             | Self::StalledArchive => 3,
+            Self::RefillingHistory { .. } => 4,
         }
     }
 
@@ -149,6 +157,7 @@ impl Problem {
         match self {
             Self::WrongClock { node, .. }
             | Self::DuplicateProcess { node }
+            | Self::RefillingHistory { node }
             | Self::UnfinishedKeyChange { node } => Some(*node),
             _ => None,
         }
@@ -172,6 +181,7 @@ impl Problem {
             Self::PruningNotPermitted => "pruning_not_permitted",
             Self::MissingFile => "missing_file",
             Self::StalledArchive => "stalled_archive",
+            Self::RefillingHistory { .. } => "refilling_history",
         }
     }
 }

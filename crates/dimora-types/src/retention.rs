@@ -32,6 +32,8 @@ pub struct RetentionRule {
 /// What a [`RetentionRule`] lets one node delete. The default is nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PruningPermission {
+    /// Set for one of the rule's `pruning_nodes`.
+    is_unlimited: bool,
     below_height: Option<Height>,
     kept_bytes: Option<u64>,
 }
@@ -56,10 +58,8 @@ impl RetentionRule {
     }
 
     pub fn get_permission(&self, node: NodeId) -> PruningPermission {
-        if self.pruning_nodes.contains(&node) {
-            return PruningPermission::UNLIMITED;
-        }
         PruningPermission {
+            is_unlimited: self.pruning_nodes.contains(&node),
             below_height: self.prune_below_height,
             kept_bytes: self.keep_log_mib.map(|mib| u64::from(mib) << 20),
         }
@@ -68,14 +68,24 @@ impl RetentionRule {
 
 impl PruningPermission {
     pub const UNLIMITED: Self = Self {
+        is_unlimited: true,
         below_height: None,
-        kept_bytes: Some(0),
+        kept_bytes: None,
     };
+
+    /// Returns what the same rule lets every node delete.
+    pub fn restrict_to_all_nodes(self) -> Self {
+        Self {
+            is_unlimited: false,
+            ..self
+        }
+    }
 
     /// Returns true if the node may delete the blocks below `end_height`, which `later_bytes` of its
     /// log follow.
     pub fn can_delete(&self, end_height: Height, later_bytes: u64) -> bool {
-        self.below_height.is_some_and(|height| end_height <= height)
+        self.is_unlimited
+            || self.below_height.is_some_and(|height| end_height <= height)
             || self.kept_bytes.is_some_and(|bytes| later_bytes >= bytes)
     }
 

@@ -46,6 +46,8 @@ pub enum StateRequest {
     Evidence(View),
     /// Asks for the receiver's own result of a block. A peer without one does not respond.
     Header(Height),
+    /// Asks for the records of the outcome stream from this position on.
+    Outcomes(RecordPosition),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -71,6 +73,20 @@ pub enum StateResponse {
         evidence: Option<Box<Evidence>>,
     },
     Header(BlockHeader),
+    /// `parts` ends before the first record that the sender lacks, or earlier.
+    Outcomes {
+        start: RecordPosition,
+        parts: Vec<Vec<u8>>,
+        /// The sender claims that it has no record from `start` to before this height.
+        next_stored_height: Height,
+    },
+}
+
+/// A part of one block's record of the outcome stream, as storage encodes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordPosition {
+    pub height: Height,
+    pub part_index: u32,
 }
 
 /// The first `entry_count` entries of an account.

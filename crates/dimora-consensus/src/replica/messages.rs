@@ -73,7 +73,7 @@ impl Replica {
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
             PeerMessage::ProbeResponse(response) => self.handle_probe_response(from, &response)?,
             // The node's other services handle these.
-            PeerMessage::Service(_)
+            PeerMessage::Service { .. }
             | PeerMessage::StateRequest(_)
             | PeerMessage::StateResponse(_)
             | PeerMessage::Prefetch(_)

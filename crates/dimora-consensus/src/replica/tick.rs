@@ -108,7 +108,8 @@ impl Replica {
     fn report_lag(&mut self) {
         let block_sync = self.synchronizer.block_sync();
         let target_height = block_sync.target_height();
-        let is_next_block_unavailable = self.diagnosis.is_block_unavailable() || block_sync.is_next_block_withheld();
+        let is_next_block_unavailable =
+            self.diagnosis.is_block_unavailable() || block_sync.is_next_block_withheld();
         let is_behind = block_sync.needs_ranges()
             || is_next_block_unavailable
             || block_sync.is_execution_stalled(self.env.uptime());

@@ -31,7 +31,14 @@ impl Outbox {
         (outbox, receiver)
     }
 
-    pub fn push(&self, message: NodeMessage) {
+    pub fn push(&self, mut message: NodeMessage) {
+        if let NodeMessage::Answer {
+            result: Err(refusal),
+            ..
+        } = &mut message
+        {
+            *refusal = refusal.clone().convert_to_version(self.wire_version);
+        }
         if let Err(mpsc::error::TrySendError::Full(_)) = self.sender.try_send(message) {
             self.limit.record_hit();
         }

@@ -92,7 +92,13 @@ fn read_records(reader: &Reader, heights: Range<Height>) -> DiskResult<Vec<Arc<B
     if heights.start < reader.get_first_height() && reader.has_pruned() {
         return Ok(Err(Refusal::Pruned));
     }
-    Ok(reader.read_outcomes(heights)?.ok_or(Refusal::NotReady))
+    let records = reader.read_outcomes(heights.clone())?;
+    Ok(
+        records.ok_or_else(|| match reader.has_lost_outcomes(heights) {
+            true => Refusal::Lost,
+            false => Refusal::NotReady,
+        }),
+    )
 }
 
 fn read_content(

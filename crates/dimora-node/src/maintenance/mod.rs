@@ -54,6 +54,8 @@ pub fn spawn_maintenance(
         file_checks::run_file_checks(&monitor, stop_signal);
     })?;
     let mut maintenance = Maintenance::new(reader.clone(), config.retention)?;
+    // The first status must already say whether the node lacks blocks that the rule has not released.
+    maintenance.set_pruning_permission(*context.pruning_permission.read());
     if let Some(archiver) = maintenance.take_archiver() {
         let context = context.clone();
         spawn_thread(threads, "archive", move |stop_signal| {

@@ -18,9 +18,6 @@ use crate::peers::OutboundLinks;
 /// Added to the size of each response, so that the rate also bounds the number of disk reads.
 const RESPONSE_OVERHEAD_BYTES: usize = 64 << 10;
 
-/// A chunk of the history is small, but takes several reads.
-const CHUNK_COST_BYTES: usize = 32 << 10;
-
 /// How often a waiting request looks for space in its peer's send queue.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -36,6 +33,7 @@ pub(super) fn serve_state(
     filter: &StateFilter,
     stop_signal: &CancellationToken,
 ) {
+    server.set_max_cost_bytes(context.catch_up_budget.max_read_bytes());
     let requests = &context.repair_inbox.state.requests;
     let find_queue = |peer| Some(&outbound.find_link(peer, Channel::Bulk)?.queue);
     let has_room = |peer| find_queue(peer).is_some_and(|queue| queue.has_room_for_catch_up());
@@ -67,7 +65,7 @@ pub(super) fn serve_state(
         let mut cost_bytes = RESPONSE_OVERHEAD_BYTES;
         match server.serve_request(peer, request, started_at.elapsed()) {
             Ok(Some(response)) => cost_bytes = cost_bytes.max(send_response(peer, response)),
-            Ok(None) => cost_bytes += server.count_held_chunks(peer) * CHUNK_COST_BYTES,
+            Ok(None) => cost_bytes += server.estimate_held_bytes(peer),
             Err(error) => tracing::warn!(%error, "cannot read state for a peer"),
         }
         context.catch_up_budget.charge_bytes(cost_bytes);

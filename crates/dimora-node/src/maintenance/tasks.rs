@@ -135,6 +135,9 @@ impl MaintenanceTasks {
         self.maintenance.read_backup_time()?;
         let permission = *self.context.pruning_permission.read();
         self.maintenance.set_pruning_permission(permission);
+        let quorum = self.context.cluster.committee().quorum();
+        let replicated_height = self.context.metrics.service.find_replicated_height(quorum);
+        self.maintenance.set_replicated_height(replicated_height);
         let has_moved = self.maintenance.process_sealed_segments()?;
         Ok(if has_moved {
             Duration::ZERO

@@ -10,7 +10,7 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use dimora_storage::StorageError;
-use dimora_types::View;
+use dimora_types::{Problem, View};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -116,8 +116,14 @@ async fn check_health(State(state): State<HttpState>) -> (StatusCode, String) {
     }
 }
 
+/// A rolling replacement takes the next node once this one is ready, so that requires its history too.
 async fn check_readiness(State(state): State<HttpState>) -> (StatusCode, String) {
-    match state.monitor.context.check_availability() {
+    let context = &state.monitor.context;
+    match context.check_availability() {
+        Ok(()) if context.metrics.service.is_refilling() => {
+            let problem = Problem::RefillingHistory { node: context.node };
+            (StatusCode::SERVICE_UNAVAILABLE, format!("{problem}\n"))
+        }
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(refusal) => (StatusCode::SERVICE_UNAVAILABLE, format!("{refusal}\n")),
     }

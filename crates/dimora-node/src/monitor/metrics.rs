@@ -203,6 +203,7 @@ impl RefusalCounters {
             Refusal::UnknownKey => "unknown_key",
             Refusal::NotAuthorized => "not_authorized",
             Refusal::Pruned => "pruned",
+            Refusal::Lost => "lost",
             Refusal::Malformed(_) => "malformed",
         };
         self.family.get_or_create(&[("cause", cause)]).inc();

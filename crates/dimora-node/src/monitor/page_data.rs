@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::Monitor;
 use super::health::Health;
-use super::service::find_vouched_height;
+use super::service::{compute_quorum_margin, find_vouched_height};
 use super::timeline::Sample;
 
 #[derive(Serialize)]
@@ -21,6 +21,7 @@ pub struct Overview {
     problems: Vec<String>,
     status: ReplicaStatus,
     ledger_height: Height,
+    quorum_margin: i64,
     /// The names of the banks that `status` mentions.
     bank_names: BTreeMap<BankId, String>,
     samples: Vec<Sample>,
@@ -66,6 +67,7 @@ impl Monitor {
                 .map(|refusal| refusal.to_string()),
             problems: status.problems.iter().map(ToString::to_string).collect(),
             ledger_height: estimate_ledger_height(&status),
+            quorum_margin: compute_quorum_margin(&status),
             bank_names: banks.map(|bank| (bank, self.get_bank_name(bank))).collect(),
             status,
             samples: self.timeline.lock().get_samples_after(after_sequence),

@@ -43,6 +43,8 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
         awaited_update = find_awaited_update(&context, awaited_update);
         let overdue_update =
             awaited_update.filter(|(_, since)| since.elapsed() > UPDATE_EXECUTION_TIMEOUT);
+        let peer_count = context.cluster.committee().quorum() - 1;
+        reader.set_oldest_peer_height(service.find_oldest_peer_height(1, peer_count));
         service.set_storage_figures(StorageFigures {
             // It is read first, so that the figures below have every finding of that pass.
             has_scrubbed_all: reader.has_scrubbed_all(),
@@ -51,6 +53,7 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
             awaited_height: (reader.get_awaited_height()).filter(|_| !reader.is_awaiting_pages()),
             damaged_height: reader.get_damaged_height(),
             is_history_incomplete: reader.lacks_history(),
+            is_refilling: reader.is_refilling(),
             is_id_log_damaged: reader.is_id_log_damaged(),
             has_missing_file: reader.has_missing_file(),
             is_archive_stalled: reader.is_archive_stalled(),
@@ -59,8 +62,6 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
             unexecuted_update_sequence: (context.updates.borrow().conflicting_sequence)
                 .or(overdue_update.map(|(sequence, _)| sequence)),
         });
-        let peer_count = context.cluster.committee().quorum() - 1;
-        reader.set_oldest_peer_height(service.find_oldest_peer_height(1, peer_count));
         let damage_count = reader.get_damage_count();
         if std::mem::replace(&mut reported_damage_count, damage_count) < damage_count {
             context.metrics.outdated_disk_events.inc();
@@ -70,7 +71,10 @@ async fn report_service(context: Arc<Context>, reader: Reader, outbound: Arc<Out
         let status = service.build_service_status(is_available, Instant::now());
         outbound.send(&Envelope {
             recipient: Recipient::All,
-            message: PeerMessage::Service(Arc::new(status)),
+            message: PeerMessage::Service {
+                status: Arc::new(status),
+                is_refilling: service.is_refilling(),
+            },
         });
         tokio::time::sleep(REPORT_INTERVAL).await;
     }

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use dimora_storage::ExecutedBlock;
 use dimora_types::{
-    Height, InstanceMeasurement, NodeId, PeerMessage, Problem, ReplicaStatus, Role, ServiceStatus,
-    convert_to_ms,
+    Height, InstanceMeasurement, NodeId, NodeStatus, PeerMessage, Problem, ReplicaStatus, Role,
+    ServiceStatus, convert_to_ms,
 };
 use parking_lot::Mutex;
 
@@ -34,6 +34,7 @@ pub struct StorageFigures {
     pub has_scrubbed_all: bool,
     pub damaged_height: Option<Height>,
     pub is_history_incomplete: bool,
+    pub is_refilling: bool,
     pub is_id_log_damaged: bool,
     pub has_missing_file: bool,
     pub is_archive_stalled: bool,
@@ -48,6 +49,18 @@ struct VotingPeriod {
     confirmed_at: Instant,
 }
 
+struct PeerReport {
+    received_at: Instant,
+    status: Arc<ServiceStatus>,
+    is_refilling: bool,
+}
+
+impl PeerReport {
+    fn is_current(&self, now: Instant) -> bool {
+        now - self.received_at < PEER_REPORT_TIMEOUT
+    }
+}
+
 /// Clones share one state.
 #[derive(Clone)]
 pub struct ServiceMonitor(Arc<Mutex<State>>);
@@ -59,15 +72,15 @@ struct State {
     voting_period: Option<VotingPeriod>,
     execution_lag: ExecutionLag,
     peer_echoes: PeerEchoes,
-    peer_reports: BTreeMap<NodeId, (Instant, Arc<ServiceStatus>)>,
+    peer_reports: BTreeMap<NodeId, PeerReport>,
 }
 
 impl State {
     fn list_storage_problems(&self, now: Instant) -> impl Iterator<Item = Problem> + use<> {
         let storage = self.storage;
         let reports = self.peer_reports.values();
-        let reports = reports.filter(|(received_at, _)| now - *received_at < PEER_REPORT_TIMEOUT);
-        let oldest_peer_height = reports.map(|(_, it)| it.oldest_block_height).min();
+        let reports = reports.filter(|report| report.is_current(now));
+        let oldest_peer_height = reports.map(|it| it.status.oldest_block_height).min();
         let is_pruned = |height| {
             height < storage.oldest_block_height && oldest_peer_height.is_some_and(|it| height < it)
         };
@@ -101,6 +114,27 @@ pub(super) fn find_vouched_height(status: &ReplicaStatus) -> Height {
     heights.sort_unstable();
     let vouched_height = heights.into_iter().nth_back(status.nodes.len() / 3);
     vouched_height.unwrap_or(0)
+}
+
+/// Returns the voting nodes that do not refill their history.
+pub(super) fn list_complete_voters(status: &ReplicaStatus) -> impl Iterator<Item = &NodeStatus> {
+    let is_refilling = |node| {
+        status
+            .problems
+            .contains(&Problem::RefillingHistory { node })
+    };
+    let nodes = (0..).map(NodeId).zip(&status.nodes);
+    nodes
+        .filter(move |(node, it)| it.role == Some(Role::Voting) && !is_refilling(*node))
+        .map(|(_, it)| it)
+}
+
+/// Returns how many more nodes may fail, which is negative only without a quorum. A node that refills its history
+/// counts as failed.
+pub(super) fn compute_quorum_margin(status: &ReplicaStatus) -> i64 {
+    let count_spare_nodes = |count: i64| count - i64::from(status.quorum);
+    let complete_margin = count_spare_nodes(list_complete_voters(status).count() as i64);
+    count_spare_nodes(status.voting_node_count.into()).min(complete_margin.max(0))
 }
 
 impl ServiceMonitor {
@@ -138,8 +172,16 @@ impl ServiceMonitor {
 
     /// Keeps `message` if it is a service status, or the echoes of an announcement.
     pub fn offer_message(&self, peer: NodeId, message: &PeerMessage) {
-        if let PeerMessage::Service(service) = message {
-            let report = (Instant::now(), service.clone());
+        if let PeerMessage::Service {
+            status,
+            is_refilling,
+        } = message
+        {
+            let report = PeerReport {
+                received_at: Instant::now(),
+                status: status.clone(),
+                is_refilling: *is_refilling,
+            };
             self.0.lock().peer_reports.insert(peer, report);
         } else if let PeerMessage::Progress(progress) = message {
             let echoes = &mut self.0.lock().peer_echoes;
@@ -166,10 +208,29 @@ impl ServiceMonitor {
     ) -> Option<Height> {
         let reports = &self.0.lock().peer_reports;
         let mut heights: Vec<_> = (reports.values())
-            .map(|(_, report)| report.oldest_block_height)
+            .map(|report| report.status.oldest_block_height)
             .collect();
         heights.sort_unstable();
         (heights.get(holder_count - 1).copied()).filter(|_| reports.len() >= peer_count)
+    }
+
+    /// Returns the oldest block from which `holder_count` peers claim all history in their last reports, or
+    /// `Height::MAX` if there are too few. A peer that is down still counts.
+    pub fn find_replicated_height(&self, holder_count: usize) -> Height {
+        let reports = &self.0.lock().peer_reports;
+        let complete_reports = reports.values().filter(|report| !report.is_refilling);
+        let mut heights: Vec<_> = complete_reports
+            .map(|it| it.status.oldest_block_height)
+            .collect();
+        heights.sort_unstable();
+        heights
+            .get(holder_count - 1)
+            .copied()
+            .unwrap_or(Height::MAX)
+    }
+
+    pub(super) fn is_refilling(&self) -> bool {
+        self.0.lock().storage.is_refilling
     }
 
     pub(super) fn record_outdated_disk(&self) {
@@ -223,12 +284,19 @@ impl ServiceMonitor {
             Some(self.build_service_status(is_available, now));
         let state = self.0.lock();
         status.problems.extend(state.list_storage_problems(now));
-        for (peer, (received_at, service)) in &state.peer_reports {
+        let mut refilling_nodes = Vec::from_iter(state.storage.is_refilling.then_some(status.node));
+        for (peer, report) in &state.peer_reports {
             let node = &mut status.nodes[peer.index()];
-            if node.role.is_some() && now - *received_at < PEER_REPORT_TIMEOUT {
-                node.service = Some(ServiceStatus::clone(service));
+            if node.role.is_some() && report.is_current(now) {
+                node.service = Some(ServiceStatus::clone(&report.status));
+                refilling_nodes.extend(report.is_refilling.then_some(*peer));
             }
         }
+        (status.problems).extend(
+            refilling_nodes
+                .into_iter()
+                .map(|node| Problem::RefillingHistory { node }),
+        );
         let period = state.get_voting_period(now).filter(|_| is_available);
         // Until then a peer's report may be from the time without a quorum.
         if period.is_some_and(|it| now - it.started_at >= PEER_REPORT_TIMEOUT) {

@@ -4,11 +4,12 @@
 
 use std::time::Duration;
 
-use dimora_types::{LinkStatus, Problem, ReplicaStatus, Role, Timestamp, ViewEndKind};
+use dimora_types::{LinkStatus, Problem, ReplicaStatus, Timestamp, ViewEndKind};
 
 use super::health::{Health, HealthState};
 use super::page_data::estimate_ledger_height;
 use super::scrape::{Snapshot, convert_to_seconds};
+use super::service::{compute_quorum_margin, list_complete_voters};
 use super::view_ends::RecentViewEnds;
 
 const RECENT_WINDOW: Duration = Duration::from_secs(30 * 60);
@@ -78,16 +79,17 @@ impl Snapshot {
             "The software that the peer claims to run",
             versions,
         );
-        let heights = (services.clone()).map(|(peer, it)| (peer, it.oldest_block_height as f64));
+        let heights = services.map(|(peer, it)| (peer, it.oldest_block_height as f64));
         let help = "Height of the oldest block that the peer claims to hold";
         self.add_labelled_gauges("peer_oldest_block_height", help, "peer", heights);
         // The log of a node with an empty disk starts at block 1 too.
-        let holder_count = services
-            .filter(|(peer, _)| status.nodes[*peer].role == Some(Role::Voting))
-            .filter(|(_, it)| it.oldest_block_height <= 1)
+        let holder_count = list_complete_voters(status)
+            .filter(|node| (node.service.as_ref()).is_some_and(|it| it.oldest_block_height <= 1))
             .count();
-        let help = "Voting nodes that claim to hold every block since the first";
+        let help = "Voting nodes that claim to hold every block since the first, with its history";
         self.add_gauge("full_history_nodes", help, holder_count as f64);
+        let help = "Further nodes that may fail; one that refills its history counts as failed";
+        self.add_gauge("quorum_margin", help, compute_quorum_margin(status) as f64);
 
         let Some(service) = status.get_own_service() else {
             return;

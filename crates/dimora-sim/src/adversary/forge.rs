@@ -145,6 +145,7 @@ impl Behavior for Forge {
             }
             StateResponse::Evidence { evidence, .. } => *evidence = None,
             StateResponse::Header(header) => *header = forge_header(header),
+            StateResponse::Outcomes { parts, .. } => parts.iter_mut().for_each(|it| flip_bit(it)),
             StateResponse::Offer(_) | StateResponse::Ledger { .. } => {}
         }
     }

@@ -1,6 +1,6 @@
 //! Compares what each correct node serves from its disk with the reference ledger.
 
-use dimora_storage::{HistoryPage, StorageError};
+use dimora_storage::{HistoryPage, Retention, StorageError};
 use dimora_types::{HistoryRange, MAX_PAGE_ENTRY_COUNT, NodeId};
 
 use super::Simulation;
@@ -29,7 +29,10 @@ impl Simulation {
             return Ok(());
         };
         // A node that has started on a snapshot lacks the earlier blocks.
-        let first_height = if host.has_lost_data && self.record.has_snapshot {
+        let is_pruning = self.config.retention != Retention::KeepAll;
+        let first_height = if is_pruning {
+            process.reader.get_contiguous_first_height()
+        } else if host.has_lost_data && self.record.has_snapshot {
             process.reader.get_first_height()
         } else {
             1
@@ -59,7 +62,7 @@ impl Simulation {
                 };
                 let is_correct = match process.reader.read_history(&range).map_err(describe)? {
                     HistoryPage::Entries(actual) => actual == expected,
-                    HistoryPage::Unavailable => host.has_lost_data,
+                    HistoryPage::Unavailable => host.has_lost_data || is_pruning,
                     HistoryPage::NotReady => false,
                 };
                 require!(

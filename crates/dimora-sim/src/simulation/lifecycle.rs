@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dimora_consensus::{Core, Input, Replica, ReplicaOptions};
 
-use dimora_storage::{Maintenance, Retention, StateServer, StorageError, Store};
+use dimora_storage::{Maintenance, StateServer, StorageError, Store};
 use dimora_types::{Height, NodeId, RecoveredState};
 
 use super::host::{Process, Task};
@@ -218,7 +218,7 @@ impl Simulation {
         let (options, cluster) = (self.draw_store_options(), self.prepare_cluster_file(index));
         let opened = Store::open(disk, &cluster, options).and_then(|store| {
             Ok((
-                Maintenance::new(store.reader.clone(), Retention::KeepAll)?,
+                Maintenance::new(store.reader.clone(), self.config.retention)?,
                 store,
             ))
         });

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dimora_storage::{Reader, RepairError, RepairSource, ScrubStep, StorageError};
+use dimora_consensus::Input;
+use dimora_storage::{Reader, RepairError, RepairSource, Retention, ScrubStep, StorageError};
 use dimora_types::{
     Batch, Block, BlockCertificate, Digest, Height, NodeId, Signable, Signed, SignedBatch,
     SignedProposal, Timestamp,
@@ -100,16 +101,37 @@ impl Simulation {
             return Ok(());
         }
         match self.maintain_store(host) {
-            Ok(()) => self.execute_blocks(host),
+            Ok(()) => {
+                self.report_pruning(host);
+                self.execute_blocks(host)
+            }
             Err(error) => self.handle_storage_error(host, &error),
         }
     }
 
+    /// Tells the core the oldest block of its log, and the store that of the running peers.
+    fn report_pruning(&mut self, host: usize) {
+        if self.config.retention == Retention::KeepAll {
+            return;
+        }
+        let peers = (self.hosts.iter()).filter(|peer| peer.node != self.hosts[host].node);
+        let processes = peers.filter_map(|peer| peer.process.as_ref());
+        let oldest_peer_height = processes
+            .map(|it| it.reader.get_contiguous_first_height())
+            .min();
+        let reader = &self.get_process(host).reader;
+        reader.set_oldest_peer_height(oldest_peer_height);
+        let first_height = reader.get_contiguous_first_height();
+        self.deliver_input(host, Input::FirstBlockHeight(first_height));
+    }
+
     /// Only a disk that has been damaged or has skipped blocks is scrubbed, because a pass reads the whole log.
     pub(super) fn maintain_store(&mut self, host: usize) -> Result<(), StorageError> {
-        self.get_process(host)
+        while self
+            .get_process(host)
             .maintenance
-            .process_sealed_segments()?;
+            .process_sealed_segments()?
+        {}
         while self.hosts[host].has_lost_data || self.hosts[host].may_have_snapshot {
             match self.get_process(host).maintenance.scrub_next_segment()? {
                 ScrubStep::Intact { .. } => {}

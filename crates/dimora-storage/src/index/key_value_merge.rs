@@ -24,6 +24,15 @@ pub(super) struct MergeDamage {
     pub lost_until: u64,
     /// The files of the runs that the device could not read, which no merge takes. They are no loss.
     pub unreadable_names: BTreeSet<String>,
+    /// The files of the runs with a wrong checksum, each of which a merge rewrites.
+    pub damaged_names: BTreeSet<String>,
+}
+
+impl MergeDamage {
+    pub fn needs_rewrite(&self, run: &Run) -> bool {
+        self.damaged_names.contains(&run.file.name)
+            && !self.unreadable_names.contains(&run.file.name)
+    }
 }
 
 pub(super) struct KeyValueFormat {
@@ -38,10 +47,22 @@ pub(super) fn plan_merge(
     max_span: u64,
     damage: &MergeDamage,
 ) -> Option<MergePlan> {
+    let is_unreadable = |run: &Run| damage.unreadable_names.contains(&run.file.name);
+    let damaged_run = run_set
+        .runs()
+        .iter()
+        .find(|run| damage.needs_rewrite(run) && !run_set.is_busy(run));
+    if let Some(run) = damaged_run {
+        return Some(MergePlan {
+            inputs: vec![run.clone()],
+            shard: run.descriptor.shard,
+            tier: run.descriptor.tier,
+            retain_until: run.descriptor.retain_until,
+        });
+    }
     MergePlan::select_tier(run_set, MERGE_INPUT_COUNT, |group| {
         let oldest = group[0].descriptor;
         let newest = group[MERGE_INPUT_COUNT - 1].descriptor;
-        let is_unreadable = |run: &Run| damage.unreadable_names.contains(&run.file.name);
         oldest.tier < MAX_TIER
             && !group.iter().any(is_unreadable)
             && newest.retain_until.saturating_sub(oldest.retain_until) <= max_span

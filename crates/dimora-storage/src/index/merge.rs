@@ -165,8 +165,15 @@ impl<'a> Cursor<'a> {
             self.merged_count = 0;
             let first_index = self.unread_buckets.start;
             self.unread_buckets.start += self.run.get_read_bucket_count();
-            let result = self.run.read_entries(first_index, &mut self.bytes);
-            result.or_else(|error| format.handle_read_error(self.run, error))?;
+            if let Err(error) = self.run.read_entries(first_index, &mut self.bytes) {
+                format.handle_read_error(self.run, error)?;
+                self.bytes.clear();
+                let indexes = first_index..self.unread_buckets.start.min(self.unread_buckets.end);
+                for index in indexes {
+                    let result = self.run.read_bucket_entries(index, &mut self.bytes);
+                    result.or_else(|error| format.handle_read_error(self.run, error))?;
+                }
+            }
             let mut start = 0;
             while let Some((hash, length)) = format.parse_entry(&self.bytes[start..]) {
                 let end = start + length;

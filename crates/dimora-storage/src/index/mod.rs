@@ -121,6 +121,30 @@ impl Index {
         (self.run_set.runs().iter()).any(|run| names.contains(&run.file.name))
     }
 
+    /// Has a merge rewrite the run in the file `name` without its damaged buckets.
+    pub fn mark_damaged(&self, name: &str) {
+        self.damage.lock().damaged_names.insert(name.to_owned());
+    }
+
+    pub fn has_damaged_run(&self) -> bool {
+        let damage = self.damage.lock();
+        (self.run_set.runs().iter()).any(|run| damage.needs_rewrite(run))
+    }
+
+    /// Returns the greatest `retain_until` of the entries that a damaged or unreadable run holds or hides, or 0.
+    pub fn find_max_faulty_retention(&self) -> u64 {
+        let damage = self.damage.lock();
+        let is_faulty = |run: &Run| {
+            damage.damaged_names.contains(&run.file.name)
+                || damage.unreadable_names.contains(&run.file.name)
+        };
+        let hidden_runs = (self.run_set.runs().iter().rev()).skip_while(|run| !is_faulty(run));
+        hidden_runs
+            .map(|run| run.descriptor.retain_until)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// A key counts once for each run or memtable that holds it.
     pub fn count_entries(&self) -> u64 {
         let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());

@@ -257,6 +257,16 @@ impl Run {
         Ok(())
     }
 
+    /// Like [`Self::read_entries`] for one bucket, so that damage costs no other.
+    pub(super) fn read_bucket_entries(&self, index: u64, entries: &mut Vec<u8>) -> Result<()> {
+        let bucket = self.read_bucket(index)?;
+        if bucket.data_length > 0 {
+            let bytes = (self.file).read_bytes(bucket.data_offset, bucket.data_length as usize)?;
+            entries.extend_from_slice(self.parse_data(bucket.data_offset, &bytes)?);
+        }
+        Ok(())
+    }
+
     pub fn verify_checksums(&self) -> Result<()> {
         if self.descriptor.tree.is_some() {
             return self.verify_tree();

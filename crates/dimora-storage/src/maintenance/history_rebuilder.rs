@@ -39,7 +39,7 @@ impl HistoryRebuilder {
             || reader.state.history.evidence().is_incomplete()
             || self.has_damaged_pages()
             || reader.headers.has_lost_headers.load(Ordering::Relaxed)
-            || reader.outcomes.has_lost_records.load(Ordering::Relaxed);
+            || !reader.list_missing_outcomes().is_empty();
         let can_start = self.is_block_available(1) && reader.log.list_gaps().is_empty();
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.rebuild.take() {

@@ -109,6 +109,14 @@ impl Maintenance {
         }
     }
 
+    /// Takes the oldest block from which 2f+1 peers claim all history. While it has space, a node that the rule
+    /// names keeps the older ones, unless the rule releases them for all nodes.
+    pub fn set_replicated_height(&mut self, height: Height) {
+        if let Some(pruner) = &mut self.pruner {
+            pruner.set_replicated_height(height);
+        }
+    }
+
     pub fn get_disk_space(&self) -> Result<Option<DiskSpace>> {
         self.reader
             .log

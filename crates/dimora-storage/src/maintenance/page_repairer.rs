@@ -47,8 +47,8 @@ impl PageRepairer {
 
     pub fn find_damaged_pages(&mut self) -> Result<Option<DamagedPages>> {
         let state = &self.reader.state;
-        // With block 1 the executor discards the files and executes the log instead.
-        if state.checkpoint.is_unusable() && self.reader.get_first_height() > 1 {
+        // With every block the executor discards the files and executes the log instead.
+        if state.checkpoint.is_unusable() && !self.reader.log.is_replayable() {
             if self.unopened.is_empty() {
                 self.unopened = self.list_damaged_generations()?;
             }

@@ -1,12 +1,14 @@
 //! Deletes the oldest segments, as far as the ledger's retention rule allows, and notices if the log
 //! starts later than that.
 
+use std::ops::Range;
+
 use dimora_types::{Height, PruningPermission};
 
 use super::repairer::BACKFILL_RESERVE_BYTES;
 use super::retention::list_excess_segments;
 use super::segment_files::remove_segment;
-use crate::disk::{DiskSpace, check_space};
+use crate::disk::{DiskSpace, LOW_SPACE_PERCENT, check_space};
 use crate::error::Result;
 use crate::layout::{PRUNED_MARKER_NAME, SEGMENT_NAMES};
 use crate::log::ArchiveList;
@@ -16,6 +18,8 @@ pub(super) struct Pruner {
     reader: Reader,
     local_segment_count: usize,
     permission: PruningPermission,
+    /// See [`super::Maintenance::set_replicated_height`].
+    replicated_height: Height,
 }
 
 impl Pruner {
@@ -31,6 +35,7 @@ impl Pruner {
             reader,
             local_segment_count,
             permission: PruningPermission::UNLIMITED,
+            replicated_height: 0,
         })
     }
 
@@ -39,12 +44,17 @@ impl Pruner {
         self.check_first_height();
     }
 
+    pub fn set_replicated_height(&mut self, height: Height) {
+        self.replicated_height = height;
+    }
+
     /// Records whether blocks are missing that the rule has not released, as after a restore of a snapshot.
     pub fn check_first_height(&self) {
         let first_height = self.reader.get_first_height();
         // The compaction of the active segment shrinks the log, which must not undo a deletion.
         let slack_bytes = self.reader.settings.options.segment_bytes;
-        let lacks_blocks = first_height > 1 && !self.is_released(first_height, slack_bytes);
+        let lacks_blocks =
+            first_height > 1 && !self.is_released(self.permission, first_height, slack_bytes);
         let retention = &self.reader.state.retention;
         retention.set_pruning_forbidden(self.permission.is_empty());
         retention.set_lacks_unreleased_blocks(lacks_blocks);
@@ -57,7 +67,7 @@ impl Pruner {
     /// Returns true if it has deleted a segment.
     pub fn prune_next_segment(&self) -> Result<bool> {
         let ranges = list_excess_segments(&self.reader, self.local_segment_count)?;
-        let Some(heights) = ranges.first().filter(|it| self.is_released(it.end, 0)) else {
+        let Some(heights) = ranges.first().filter(|it| self.can_delete(it)) else {
             return Ok(false);
         };
         if let Err(error) = set_pruned_marker(&self.reader, true) {
@@ -78,8 +88,30 @@ impl Pruner {
         Ok(true)
     }
 
-    /// Returns true if the rule releases the blocks below `end_height`, for a log that is `slack_bytes` larger.
-    fn is_released(&self, end_height: Height, slack_bytes: u64) -> bool {
+    /// The rule counts on 2f+1 other nodes for the blocks that only a named node may delete. One of them may
+    /// still refill, as after a change of the names.
+    fn can_delete(&self, heights: &Range<Height>) -> bool {
+        // A refilled log can start one block after its source's.
+        let is_replicated = self.replicated_height <= heights.start + 1;
+        // A false claim must not fill the disk.
+        let is_nearly_full =
+            |space: DiskSpace| space.available_bytes < space.total_bytes / 100 * LOW_SPACE_PERCENT;
+        let space = || self.reader.log.directory.disk.get_space();
+        let permission =
+            match is_replicated || space().is_ok_and(|it| it.is_some_and(is_nearly_full)) {
+                true => self.permission,
+                false => self.permission.restrict_to_all_nodes(),
+            };
+        self.is_released(permission, heights.end, 0)
+    }
+
+    /// Returns true if `permission` covers the blocks below `end_height`, for a log that is `slack_bytes` larger.
+    fn is_released(
+        &self,
+        permission: PruningPermission,
+        end_height: Height,
+        slack_bytes: u64,
+    ) -> bool {
         let log = &self.reader.log;
         let later_heights = (log.list_segments().into_iter()).filter(|it| *it >= end_height);
         // A segment that cannot be measured counts as empty, which only keeps more of the log.
@@ -88,7 +120,7 @@ impl Pruner {
             log.directory.measure_file(&name).unwrap_or(0)
         });
         let mut later_bytes = slack_bytes;
-        while !self.permission.can_delete(end_height, later_bytes) {
+        while !permission.can_delete(end_height, later_bytes) {
             let Some(size_bytes) = later_sizes.next() else {
                 return false;
             };

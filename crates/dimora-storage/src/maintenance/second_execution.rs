@@ -117,7 +117,6 @@ impl SecondExecution {
             .has_lost_headers
             .store(false, Ordering::Relaxed);
         reader.outcomes.save_records()?;
-        (reader.outcomes.has_lost_records).store(false, Ordering::Relaxed);
         reader.state.write_history_checkpoint()?;
         Ok(true)
     }

@@ -6,10 +6,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use dimora_types::Height;
+use parking_lot::Mutex;
 
 use super::block_record::BlockRecord;
 use crate::directory::DataDirectory;
 use crate::error::{Result, tolerate_damage};
+use crate::height_ranges::HeightRanges;
 use crate::layout::OUTCOME_NAMES;
 
 /// A file takes no further record at this size, which bounds what a checkpoint writes again.
@@ -21,17 +23,44 @@ pub(super) type Records = Vec<Arc<BlockRecord>>;
 pub(super) struct OutcomeFiles {
     directory: DataDirectory,
     first_heights: BTreeSet<Height>,
+    /// A file that has not been read since the start counts as reaching the next one. The lock is never held
+    /// during I/O.
+    pub stored_heights: Arc<Mutex<HeightRanges>>,
     /// The most recently loaded first.
     cache: VecDeque<(Height, Arc<Records>)>,
 }
 
 impl OutcomeFiles {
     pub fn open(directory: DataDirectory) -> Result<Self> {
-        Ok(Self {
-            first_heights: directory.list_numbers(OUTCOME_NAMES)?.into_iter().collect(),
+        let first_heights: BTreeSet<_> =
+            directory.list_numbers(OUTCOME_NAMES)?.into_iter().collect();
+        let first_height = first_heights.first().copied().unwrap_or(Height::MAX);
+        let mut files = Self {
+            stored_heights: Arc::new(Mutex::new((first_height..Height::MAX).into())),
+            first_heights,
             cache: VecDeque::new(),
             directory,
-        })
+        };
+        if let Some(&last_first_height) = files.first_heights.last() {
+            files.load_file(last_first_height)?;
+        }
+        Ok(files)
+    }
+
+    /// Notes that the file at `first_height` holds `record_count` records, and no other up to the next file.
+    fn record_file_length(&self, first_height: Height, record_count: usize) {
+        let mut later_heights = self.first_heights.range(first_height.saturating_add(1)..);
+        let next_height = later_heights.next().copied().unwrap_or(Height::MAX);
+        let mut stored_heights = self.stored_heights.lock();
+        stored_heights.remove(first_height..next_height);
+        stored_heights.insert(first_height..first_height.saturating_add(record_count as Height));
+    }
+
+    pub fn read_file(&self, first_height: Height) -> Result<Option<Records>> {
+        let name = OUTCOME_NAMES.format_name(first_height);
+        let records = tolerate_damage(self.directory.read_value::<Records>(&name))?;
+        self.record_file_length(first_height, records.as_ref().map_or(0, Vec::len));
+        Ok(records)
     }
 
     /// Returns the records of the intact file that holds `height`, and the index of that height's.
@@ -48,8 +77,7 @@ impl OutcomeFiles {
         if let Some((_, records)) = self.cache.iter().find(|(it, _)| *it == first_height) {
             return Ok(Some(records.clone()));
         }
-        let name = OUTCOME_NAMES.format_name(first_height);
-        let records = tolerate_damage(self.directory.read_value::<Records>(&name))?;
+        let records = self.read_file(first_height)?;
         Ok(records.map(|records| self.cache_file(first_height, records)))
     }
 
@@ -79,7 +107,8 @@ impl OutcomeFiles {
         }
         let first_height = records[0].summary.height;
         let heights = first_height..first_height + records.len() as Height;
-        let mut replaced: BTreeSet<_> = self.first_heights.range(heights).copied().collect();
+        let mut replaced: BTreeSet<_> =
+            self.first_heights.range(heights.clone()).copied().collect();
         // The last file comes first, so that a crash loses none of the later records.
         for file_records in split_into_files(&records).into_iter().rev() {
             let first_height = file_records[0].summary.height;
@@ -88,19 +117,25 @@ impl OutcomeFiles {
             self.cache_file(first_height, file_records.to_vec());
             replaced.remove(&first_height);
         }
-        replaced.into_iter().try_for_each(|it| self.remove_file(it))
+        (replaced.into_iter()).try_for_each(|it| self.remove_file(it))?;
+        // The last file may have replaced a longer one.
+        if let Some(&last_first_height) = self.first_heights.range(heights.clone()).next_back() {
+            self.record_file_length(
+                last_first_height,
+                (heights.end - last_first_height) as usize,
+            );
+        }
+        self.stored_heights.lock().insert(heights);
+        Ok(())
     }
 
     pub fn list_files(&self) -> Vec<Height> {
         self.first_heights.iter().copied().collect()
     }
 
-    /// Removes the file if it is damaged. Only a read of its records has them derived again.
+    /// Removes the file if it is damaged.
     pub fn scrub_file(&mut self, first_height: Height) -> Result<()> {
-        let name = OUTCOME_NAMES.format_name(first_height);
-        if self.first_heights.contains(&first_height)
-            && tolerate_damage(self.directory.read_value::<Records>(&name))?.is_none()
-        {
+        if self.first_heights.contains(&first_height) && self.read_file(first_height)?.is_none() {
             self.remove_file(first_height)?;
         }
         Ok(())
@@ -110,7 +145,9 @@ impl OutcomeFiles {
     pub fn prune_files(&mut self, first_kept_height: Height) -> Result<()> {
         let mut pruned: Vec<_> =
             (self.first_heights.range(..=first_kept_height).copied()).collect();
-        pruned.pop();
+        if let Some(kept_height) = pruned.pop() {
+            self.stored_heights.lock().remove(0..kept_height);
+        }
         pruned.into_iter().try_for_each(|it| self.remove_file(it))
     }
 

@@ -1,39 +1,56 @@
 //! The outcome log: for each executed block, what the outcome stream needs besides the block itself.
 //!
 //! It is derived, and no backup holds it. A record is durable before the checkpoint that covers its
-//! block. A read of a missing one has the node execute its log again from block 1.
+//! block. A missing one is derived by an execution from block 1, or else fetched from the peers.
 
 mod block_record;
+mod exchange;
 mod files;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use dimora_types::Height;
 use parking_lot::Mutex;
 
 pub use self::block_record::BlockRecord;
+pub(crate) use self::exchange::RecordAssembler;
 use self::files::{OutcomeFiles, Records};
 use crate::directory::DataDirectory;
 use crate::error::Result;
+use crate::height_ranges::HeightRanges;
 
 pub(crate) struct OutcomeLog {
     /// Execution takes only this lock, which is never held during I/O.
     unsaved: Mutex<BTreeMap<Height, Arc<BlockRecord>>>,
     files: Mutex<OutcomeFiles>,
-    /// Set when a record is asked for in vain, and cleared once an execution from block 1 has derived them all.
-    pub has_lost_records: AtomicBool,
+    stored_heights: Arc<Mutex<HeightRanges>>,
 }
 
 impl OutcomeLog {
     pub fn open(directory: DataDirectory) -> Result<Arc<Self>> {
+        let files = OutcomeFiles::open(directory)?;
         Ok(Arc::new(Self {
             unsaved: Mutex::default(),
-            files: Mutex::new(OutcomeFiles::open(directory)?),
-            has_lost_records: AtomicBool::new(false),
+            stored_heights: files.stored_heights.clone(),
+            files: Mutex::new(files),
         }))
+    }
+
+    /// Returns the heights of the durable records, without those that a read or the scrub has found missing. It
+    /// waits for no I/O.
+    pub fn list_stored_ranges(&self) -> HeightRanges {
+        self.stored_heights.lock().clone()
+    }
+
+    /// Like [`Self::list_stored_ranges`], after a read of every file. It changes none.
+    pub fn read_stored_ranges(&self) -> Result<HeightRanges> {
+        let files = self.files.lock();
+        for first_height in files.list_files() {
+            files.read_file(first_height)?;
+        }
+        Ok(self.list_stored_ranges())
     }
 
     pub fn insert_record(&self, record: BlockRecord) {

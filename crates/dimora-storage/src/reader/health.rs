@@ -24,7 +24,7 @@ impl Reader {
 
     /// Returns true while entries or evidence are lost, or entries are unreadable. Pruning is no loss.
     pub fn is_history_incomplete(&self) -> bool {
-        self.has_lost_history() || self.has_history_read_error()
+        self.state.history.lock_entries().get_first_intact_height() > self.get_first_height()
     }
 
     /// Returns true from a read error in the history until the scrub has read that run, or it is replaced.
@@ -36,21 +36,6 @@ impl Reader {
     pub(super) fn has_lost_history(&self) -> bool {
         let first_height = self.get_first_height();
         self.state.history.lock_entries().get_max_lost_height() >= first_height
-    }
-
-    /// Like [`Self::is_history_incomplete`], and true as well while evidence of a pruned block is missing,
-    /// or while a node lacks old blocks that it must keep, unless it and all peers have pruned them, or while
-    /// a snapshot's gap remains.
-    pub fn lacks_history(&self) -> bool {
-        let retention = &self.state.retention;
-        let lacks_blocks = retention.keeps_history()
-            && self.get_first_height() > 1
-            && !(retention.has_pruned() && self.have_peers_pruned());
-        self.is_history_incomplete()
-            || self.state.history.evidence().is_incomplete()
-            || lacks_blocks
-            || !self.log.list_gaps().is_empty()
-            || self.needs_unreleased_blocks()
     }
 
     /// Returns true from the scrub's finding until the rebuild has replaced the damaged pages, or until

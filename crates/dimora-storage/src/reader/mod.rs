@@ -1,6 +1,7 @@
 //! Reads for peers and banks, from any thread. Nothing that it returns can change later.
 
 mod block_content;
+mod coverage;
 mod details;
 mod health;
 mod history;
@@ -98,14 +99,10 @@ impl Reader {
     }
 
     /// Returns `None` if a record is missing. If its block is in the log and was executed, the node then
-    /// derives it again.
+    /// derives or fetches it again.
     pub fn read_outcomes(&self, heights: Range<Height>) -> Result<Option<Vec<Arc<BlockRecord>>>> {
-        let recorded_heights = self.get_first_height()..=self.state.checkpoint.get_height();
         let records = self.outcomes.read_records(heights.clone())?;
         let next_height = heights.start + records.len() as Height;
-        if next_height < heights.end && recorded_heights.contains(&next_height) {
-            (self.outcomes.has_lost_records).store(true, Ordering::Relaxed);
-        }
         Ok((next_height == heights.end).then_some(records))
     }
 

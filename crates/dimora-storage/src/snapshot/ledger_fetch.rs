@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use dimora_ledger::Ledger;
 use dimora_types::{
-    BlockHeader, ClusterFile, Committee, Height, LEDGER_CHUNK_BYTES, NodeId, SignedProposal, SnapshotOffer,
-    StateRequest, admit_certificate, admit_proposal,
+    BlockHeader, ClusterFile, Committee, Height, LEDGER_CHUNK_BYTES, NodeId, SignedProposal,
+    SnapshotOffer, StateRequest, admit_certificate, admit_proposal,
 };
 
 use super::Requests;
@@ -106,7 +106,8 @@ impl LedgerFetch {
             self.unconfirmed_offers.remove(&peer);
             self.offers.insert(peer, offer.clone());
         } else if offer.certificate.replies.is_empty()
-            && (header.height, header.chain_hash) == (offer.proposal.height(), offer.proposal.digest())
+            && (header.height, header.chain_hash)
+                == (offer.proposal.height(), offer.proposal.digest())
             && (self.unconfirmed_offers.get(&peer))
                 .is_none_or(|earlier| earlier.offer.certificate.header != *header)
         {

@@ -1,6 +1,6 @@
 //! Answers the peers' requests for state.
 //!
-//! T1: entries and evidence carry no proof, so they are sent only once agreement covers the blocks that they can
+//! T1: entries, outcomes and evidence carry no proof, so they are sent only once agreement covers the blocks that they can
 //! come from. A node that has missed a revocation may have executed an abandoned proposal.
 //!
 //! T4: a peer pins at most one encoded ledger in memory, and all peers together cause at most one read of the
@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use dimora_ledger::ID_PAGE_BYTES;
 use dimora_types::{
-    BlockCertificate, Height, LEDGER_CHUNK_BYTES, LagEstimate, NodeId, PageList, PageRange, SnapshotOffer,
-    StateRequest, StateResponse,
+    BlockCertificate, Height, LEDGER_CHUNK_BYTES, LagEstimate, NodeId, PageList, PageRange,
+    SnapshotOffer, StateRequest, StateResponse,
 };
 
 use crate::error::{Result, tolerate_damage};
@@ -28,6 +28,9 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The signature checks of a fetched block take about as long as the execution of this many bytes.
 const BLOCK_OVERHEAD_BYTES: u64 = 16 << 10;
+
+/// A chunk of the history is small, but takes several reads.
+const CHUNK_COST_BYTES: usize = 32 << 10;
 
 struct LoadedOffer {
     offer: SnapshotOffer,
@@ -44,8 +47,9 @@ pub struct StateServer {
     reader: Reader,
     /// The last offer to each peer, and the time of its last use.
     offers: BTreeMap<NodeId, (Arc<LoadedOffer>, Duration)>,
-    /// Each peer's last response with entries or evidence, and the height that agreement must reach.
+    /// Each peer's last response with history, and the height that agreement must reach.
     held_responses: BTreeMap<NodeId, (StateResponse, Height)>,
+    max_cost_bytes: usize,
     next_load_at: Duration,
     next_checkpoint_at: Duration,
 }
@@ -56,9 +60,15 @@ impl StateServer {
             reader,
             offers: BTreeMap::new(),
             held_responses: BTreeMap::new(),
+            max_cost_bytes: usize::MAX,
             next_load_at: Duration::ZERO,
             next_checkpoint_at: Duration::ZERO,
         }
+    }
+
+    /// Limits what a response with entries counts in [`Self::estimate_held_bytes`], down to one chunk.
+    pub fn set_max_cost_bytes(&mut self, max_cost_bytes: usize) {
+        self.max_cost_bytes = max_cost_bytes;
     }
 
     /// Frees the offers that their peers no longer use.
@@ -70,10 +80,11 @@ impl StateServer {
         !self.held_responses.is_empty()
     }
 
-    /// Counts the chunks in the response that is held for `peer`.
-    pub fn count_held_chunks(&self, peer: NodeId) -> usize {
+    /// Returns the bytes that the response which is held for `peer` counts against the budget for catch-up.
+    pub fn estimate_held_bytes(&self, peer: NodeId) -> usize {
         match self.held_responses.get(&peer) {
-            Some((StateResponse::Chunks { list, .. }, _)) => list.chunks.len(),
+            Some((StateResponse::Chunks { list, .. }, _)) => list.chunks.len() * CHUNK_COST_BYTES,
+            Some((StateResponse::Outcomes { parts, .. }, _)) => parts.iter().map(Vec::len).sum(),
             _ => 0,
         }
     }
@@ -88,7 +99,7 @@ impl StateServer {
         Some((peer, response))
     }
 
-    /// A response with entries or evidence is held for [`Self::take_agreed_response`].
+    /// A response with history is held for [`Self::take_agreed_response`].
     pub fn serve_request(
         &mut self,
         peer: NodeId,
@@ -119,7 +130,11 @@ impl StateServer {
                 pages: self.read_pages(&range, now)?,
             }),
             StateRequest::Chunks(range) => {
-                let list = self.reader.state.history.export_chunks(&range)?;
+                let list = self
+                    .reader
+                    .state
+                    .history
+                    .export_chunks(&range, self.max_cost_bytes / CHUNK_COST_BYTES)?;
                 self.hold_response(peer, StateResponse::Chunks { range, list });
                 None
             }
@@ -127,6 +142,17 @@ impl StateServer {
                 let evidence = self.reader.read_evidence(view, 1)?.pop();
                 let evidence = evidence.filter(|it| it.view == view).map(Box::new);
                 self.hold_response(peer, StateResponse::Evidence { view, evidence });
+                None
+            }
+            StateRequest::Outcomes(start) => {
+                let stored = self.reader.get_coverage().outcomes;
+                let later_range = stored.as_slice().iter().find(|it| it.end > start.height);
+                let response = StateResponse::Outcomes {
+                    start,
+                    parts: self.reader.outcomes.export_parts(start)?,
+                    next_stored_height: later_range.map_or(Height::MAX, |it| it.start),
+                };
+                self.hold_response(peer, response);
                 None
             }
             // It is not held, since after a restart of all nodes agreement needs the peer that asks.

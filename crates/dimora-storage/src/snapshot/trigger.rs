@@ -23,8 +23,8 @@ const DECISION_TIMEOUT: Duration = Duration::from_secs(3);
 /// An empty node has no history to lose, so its threshold is lower by this factor.
 const EMPTY_THRESHOLD_DIVISOR: u64 = 16;
 
-/// How long execution waits for a block that the peers have pruned, if a repair of pages may end the wait.
-const PAGE_REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long execution waits for a block that the peers have pruned, if pages or the archive may end the wait.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Trigger {
     reader: Reader,
@@ -97,11 +97,13 @@ impl Trigger {
     }
 
     pub fn needs_snapshot(&self, now: Duration) -> bool {
-        let is_execution_blocked =
-            self.awaited_block.is_some_and(|(_, since)| {
-            !self.reader.is_awaiting_pages() || now >= since + PAGE_REPAIR_TIMEOUT
+        let is_execution_blocked = self.awaited_block.is_some_and(|(_, since)| {
+            let may_be_repaired =
+                self.reader.is_awaiting_pages() || self.reader.log.archive.is_some();
+            !may_be_repaired || now >= since + REPAIR_TIMEOUT
         });
-        let is_execution_blocked = is_execution_blocked && self.reader.get_awaited_height().is_some();
+        let is_execution_blocked =
+            is_execution_blocked && self.reader.get_awaited_height().is_some();
         self.get_report(now).is_some_and(|report| {
             report.is_next_block_unavailable || is_execution_blocked || self.has_verdict(true, now)
         })

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use dimora_types::Height;
 use parking_lot::Mutex;
 
+use crate::height_ranges::HeightRanges;
 use crate::ids::PageFileId;
 
 #[derive(Default)]
@@ -60,6 +61,12 @@ impl DamageRegistry {
     /// The log holds the blocks of `heights` intact, or has pruned them.
     pub fn clear_blocks(&self, heights: &Range<Height>) {
         (self.block_ranges.lock()).retain(|end, _| !heights.contains(&(end - 1)));
+    }
+
+    /// Returns the blocks from the first unreadable one of each range to its end.
+    pub fn list_blocks(&self) -> HeightRanges {
+        let ranges = self.block_ranges.lock();
+        ranges.iter().map(|(end, start)| *start..*end).collect()
     }
 
     /// Returns the first unreadable block of the first range that reaches `first_height`.

@@ -152,6 +152,12 @@ impl History {
         self.lost_height.max(self.unchecked_height)
     }
 
+    /// Returns the oldest block from which no entry is known to be lost, damaged or unreadable.
+    pub fn get_first_intact_height(&self) -> Height {
+        let faulty_height = self.index.find_max_faulty_retention();
+        (self.get_max_lost_height().max(faulty_height)).saturating_add(1)
+    }
+
     /// Records the damage that a read has met, and returns true if it is a new read error. That may pass,
     /// so it only marks its run until [`Self::clear_read_error`]. Other damage is a loss up to the end of its
     /// run, which hides the older runs too, or up to `height` if it is in no run.
@@ -164,6 +170,9 @@ impl History {
         let hidden_runs = runs.iter().rev().skip_while(|run| !is_damaged(run));
         let run_height = hidden_runs.map(|run| run.descriptor.retain_until).max();
         self.record_loss(run_height.unwrap_or(height));
+        if let StorageError::Damaged { file, .. } | StorageError::Io { file, .. } = error {
+            self.index.mark_damaged(file);
+        }
         false
     }
 
@@ -174,6 +183,11 @@ impl History {
 
     pub fn has_read_error(&self) -> bool {
         self.index.has_unreadable_run()
+    }
+
+    /// Returns true until a merge has replaced each run with known damage.
+    pub fn has_damaged_run(&self) -> bool {
+        self.index.has_damaged_run()
     }
 
     /// A merge's loss is recorded before any checkpoint lists its output.

@@ -46,8 +46,8 @@ impl HistoryStore {
         Ok(bytes.and_then(|bytes| decode_chunk(&bytes.unwrap_or_default()).ok()))
     }
 
-    /// Returns the last chunks of `range`, newest first, as far as none of their entries is missing.
-    pub fn export_chunks(&self, range: &ChunkRange) -> Result<ChunkList> {
+    /// Returns up to `max_count` last chunks of `range`, newest first, as far as none of their entries is missing.
+    pub fn export_chunks(&self, range: &ChunkRange, max_count: usize) -> Result<ChunkList> {
         let mut list = ChunkList {
             chunks: Vec::new(),
             max_omitted_height: Height::MAX,
@@ -60,7 +60,7 @@ impl HistoryStore {
         };
         let (mut entry_count, mut size_bytes) = (range.entry_count, 0);
         while (1..=stored_count).contains(&entry_count)
-            && list.chunks.len() < MAX_CHUNK_COUNT
+            && list.chunks.len() < max_count.clamp(1, MAX_CHUNK_COUNT)
             && size_bytes < MAX_RESPONSE_BYTES
         {
             let number = get_last_chunk_number(entry_count);

@@ -98,17 +98,17 @@ pub(super) fn open_shared_state(
     // The runs and an earlier loss are ahead of a log that has lost its newest blocks.
     let known_height = (checkpoint.runs.iter().map(|run| run.retain_until))
         .fold(get_known_height(checkpoint.lost_height), Height::max);
-    let (has_damaged_run, read_errors) = check_runs(&run_directory, &mut checkpoint, options)?;
+    let (has_damaged_run, errors) = check_runs(&run_directory, &mut checkpoint, options)?;
     if has_lost_evidence || evidence.count_files() < checkpoint.evidence_count || has_damaged_run {
         damage_count += 1;
         checkpoint.lost_height = known_height | UNBOUNDED_LOSS_FLAG;
         directory.write_value_with_copy(HISTORY_NAME, &checkpoint)?;
     }
     let mut history = History::open(run_directory, checkpoint, options.uses_threads)?;
-    for error in &read_errors {
+    for error in &errors {
         history.record_damage(error, 0);
     }
-    damage_count += u64::from(!read_errors.is_empty());
+    damage_count += u64::from(errors.iter().any(StorageError::is_unreadable));
     let state = SharedState::new(HistoryStore::new(directory, history, evidence));
     state.retention.set_pruned(has_pruned);
     (0..damage_count).for_each(|_| state.damage.count_finding());
@@ -122,14 +122,14 @@ fn lacks_first_block(directory: &DataDirectory, options: &StoreOptions) -> Resul
 }
 
 /// Drops the runs that do not open, and verifies the newest ones. Returns true if entries are lost,
-/// and the read errors, which may pass.
+/// and the errors of the runs that stay.
 fn check_runs(
     directory: &DataDirectory,
     checkpoint: &mut HistoryCheckpoint,
     options: &StoreOptions,
 ) -> Result<(bool, Vec<StorageError>)> {
     let (mut budget_bytes, mut is_damaged) = (options.startup_verification_bytes, false);
-    let mut read_errors = Vec::new();
+    let mut errors = Vec::new();
     for index in (0..checkpoint.runs.len()).rev() {
         let descriptor = checkpoint.runs[index];
         let Some(run) = tolerate_damage(Run::open_despite_read_error(directory, descriptor))?
@@ -142,10 +142,14 @@ fn check_runs(
         if let Some(remaining_bytes) = budget_bytes.checked_sub(descriptor.size_bytes) {
             budget_bytes = remaining_bytes;
             match catch_damage(run.verify_checksums())? {
-                Err(error) if error.is_unreadable() => read_errors.push(error),
-                result => is_damaged |= result.is_err(),
+                Err(error) if error.is_unreadable() => errors.push(error),
+                Err(error) => {
+                    is_damaged = true;
+                    errors.push(error);
+                }
+                Ok(()) => {}
             }
         }
     }
-    Ok((is_damaged, read_errors))
+    Ok((is_damaged, errors))
 }

@@ -41,14 +41,14 @@ impl StateSource {
     }
 
     /// Returns `None` if the checkpoint is unusable, and the log could not rebuild it for lack of
-    /// its first block. Its files then stay, since a read error may pass.
-    pub fn open_state(&self, has_first_block: bool) -> Result<Option<State>> {
+    /// some blocks. Its files then stay, since a read error may pass.
+    pub fn open_state(&self, is_log_replayable: bool) -> Result<Option<State>> {
         if !self.directory.contains_value(CHECKPOINT_NAME)? {
-            return self.open_genesis(has_first_block);
+            return self.open_genesis(is_log_replayable);
         }
         match catch_damage(self.restore_state(&BTreeSet::new()))? {
             Ok(state) => Ok(Some(state)),
-            Err(damage) => self.rebuild_state(damage, has_first_block),
+            Err(damage) => self.rebuild_state(damage, is_log_replayable),
         }
     }
 
@@ -57,7 +57,7 @@ impl StateSource {
     pub fn rebuild_state(
         &self,
         mut damage: StorageError,
-        has_first_block: bool,
+        is_log_replayable: bool,
     ) -> Result<Option<State>> {
         self.shared.damage.count_finding();
         let mut rebuilt_logs = BTreeSet::new();
@@ -71,8 +71,8 @@ impl StateSource {
                 let is_in_pages = matches!(damage.get_file_kind(), Some(FileKind::Pages(_)));
                 self.shared
                     .damage
-                    .set_awaiting_pages(is_in_pages && !has_first_block);
-                return self.open_genesis(has_first_block);
+                    .set_awaiting_pages(is_in_pages && !is_log_replayable);
+                return self.open_genesis(is_log_replayable);
             }
             match catch_damage(self.restore_state(&rebuilt_logs))? {
                 Ok(state) => return Ok(Some(state)),
@@ -82,9 +82,9 @@ impl StateSource {
     }
 
     /// Returns `None` if that would discard a checkpoint which the log cannot replace.
-    fn open_genesis(&self, has_first_block: bool) -> Result<Option<State>> {
+    fn open_genesis(&self, is_log_replayable: bool) -> Result<Option<State>> {
         let directory = &self.directory;
-        if !has_first_block && directory.contains_value(CHECKPOINT_NAME)? {
+        if !is_log_replayable && directory.contains_value(CHECKPOINT_NAME)? {
             return Ok(None);
         }
         let mut names = vec![
@@ -98,7 +98,7 @@ impl StateSource {
             )
         }));
         for name in names {
-            if has_first_block {
+            if is_log_replayable {
                 directory.remove_file(&name)?;
             } else {
                 directory.quarantine_file(&name)?;

@@ -14,6 +14,7 @@ struct Values {
     lacks_unreleased_blocks: bool,
     is_pruning_forbidden: bool,
     oldest_peer_height: Option<Height>,
+    max_unavailable_height: Height,
 }
 
 impl RetentionState {
@@ -60,6 +61,15 @@ impl RetentionState {
 
     pub fn set_pruning_forbidden(&self, is_forbidden: bool) {
         self.0.lock().is_pruning_forbidden = is_forbidden;
+    }
+
+    /// Returns the last block whose entries or outcomes fewer than f+1 peers held when all of them were asked, or 0.
+    pub fn get_max_unavailable_height(&self) -> Height {
+        self.0.lock().max_unavailable_height
+    }
+
+    pub fn set_max_unavailable_height(&self, height: Height) {
+        self.0.lock().max_unavailable_height = height;
     }
 
     /// Returns the oldest block that any peer claims to hold.

@@ -21,8 +21,8 @@ impl Search {
         client: &Client,
     ) -> Result<Option<Range<Height>>> {
         match self.skip_earlier_blocks(client).await {
-            // A node derives the outcomes of the blocks from before its upgrade or snapshot on demand.
-            Err(error) if error.is_retryable() => {
+            // The nodes may still derive the outcomes from before an upgrade or a snapshot, or have lost them.
+            Err(error) if error.is_retryable() || error.is_pruned() => {
                 print_diagnostic(format_args!(
                     "note: reading each account, because the outcome stream is unavailable: {error}"
                 ));

@@ -38,7 +38,7 @@ pub struct Command {
     /// The longest wait for each node
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     timeout: Duration,
-    /// First wait this long for every node to vote and for 2f+1 to hold the old blocks, and else exit with 3
+    /// First wait this long for every node to vote and to have refilled its history, and else exit with 3
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     wait: Option<Duration>,
     /// Also wait until every node has checked its blocks and history, and lacks none that it should hold
@@ -82,10 +82,9 @@ impl Command {
         }
         if self.wait.is_some() && report.backfill.is_history_at_risk {
             return Err(ExitStatus::Unknown.into_error(format!(
-                "node {} still fetches older blocks that fewer than {} nodes hold, so keep every old data \
-                 directory, and empty no other",
+                "every node votes, but node {} still fetches older blocks or their history, so keep every old \
+                 data directory, and empty no other",
                 format_nodes(&report.backfill.backfilling_nodes),
-                report.quorum
             )));
         }
         if self.history && !report.has_all_history() {

@@ -38,7 +38,8 @@ pub struct StatusReport {
     pub has_quorum: bool,
     pub voting_node_count: usize,
     pub quorum: usize,
-    /// The number of further nodes that may fail. It is negative without a quorum.
+    /// The number of further nodes that may fail, of which one that backfills takes one. It is negative only
+    /// without a quorum.
     pub quorum_margin: isize,
     #[serde(flatten)]
     pub backfill: Backfill,
@@ -84,6 +85,9 @@ pub struct NodeReport {
     pub behind_ms: Option<u128>,
     pub behind_blocks: Option<Height>,
     pub is_behind: bool,
+    /// The node's own claim, which `backfilling_nodes` shows.
+    #[serde(skip)]
+    pub is_refilling: bool,
     /// The lanes that the node does not ack yet after a loss of data.
     pub recovering_lanes: Vec<NodeId>,
     /// Set while the node waits for a founding, which must list this value.
@@ -138,7 +142,8 @@ impl StatusReport {
             "damaged_log",
             "awaiting_repair",
         ];
-        !(self.problems.iter()).any(|problem| kinds.contains(&problem.kind))
+        !self.backfill.is_history_at_risk
+            && !(self.problems.iter()).any(|problem| kinds.contains(&problem.kind))
     }
 
     /// `answers` has one element per node.
@@ -164,8 +169,11 @@ impl StatusReport {
             });
         let cooldown_ms = claims.find_vouched(|status| status.watchdog.cooldown_remaining_ms);
         let problems = list_problems(answers);
+        let backfill = Backfill::assess(&nodes, &problems);
+        let quorum_margin =
+            backfill.reduce_margin(voting_node_count as isize - quorum as isize, &nodes);
         Self {
-            backfill: Backfill::assess(&nodes, &problems, quorum),
+            backfill,
             state: claims.assess_ledger(),
             reached_node_count: claims.statuses.len(),
             view,
@@ -176,7 +184,7 @@ impl StatusReport {
             has_quorum: voting_node_count >= quorum,
             voting_node_count,
             quorum,
-            quorum_margin: voting_node_count as isize - quorum as isize,
+            quorum_margin,
             cooldown_remaining_ms: cooldown_ms.unwrap_or(0),
             is_measuring: claims.is_vouched(|status| status.is_measuring),
             instances: (committee.instances())
@@ -272,6 +280,8 @@ fn build_node_report(
         behind_ms: behind.map(|behind| behind.as_millis()),
         behind_blocks,
         is_behind,
+        is_refilling: status
+            .is_some_and(|it| it.problems.contains(&Problem::RefillingHistory { node })),
         recovering_lanes: status.map_or(Vec::new(), |it| it.recovering_lanes.clone()),
         founding_nonce: status.and_then(find_founding_nonce),
         service: service.cloned(),
@@ -289,7 +299,12 @@ fn find_founding_nonce(status: &ReplicaStatus) -> Option<Digest> {
 fn list_problems(answers: &[Answer]) -> Vec<ProblemReport> {
     let mut reports = BTreeMap::new();
     for (reporter, answer) in (0..).map(NodeId).zip(answers) {
-        let problems = answer.iter().flat_map(|status| &status.problems);
+        // Each node speaks for its own history.
+        let is_hearsay = |problem: &&Problem| matches!(problem, Problem::RefillingHistory { node } if *node != reporter);
+        let problems = answer
+            .iter()
+            .flat_map(|status| &status.problems)
+            .filter(|it| !is_hearsay(it));
         for problem in problems.take(MAX_NODE_PROBLEM_COUNT) {
             let subject = match problem {
                 Problem::AwaitingFounding { .. } | Problem::AwaitingLedger => None,

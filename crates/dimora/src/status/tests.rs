@@ -124,9 +124,9 @@ fn build_backfill_report(
 }
 
 #[test]
-fn history_is_at_risk_while_nodes_fetch_blocks_that_under_a_quorum_holds() {
+fn history_is_at_risk_while_nodes_of_release_0_3_fetch_blocks() {
     for (counts, heights, expected) in [
-        ((0, 4), (1, 2), (4, false)),
+        ((0, 4), (1, 2), (4, true)),
         ((0, 5), (1, 2), (5, true)),
         ((4, 1), (1, 2), (1, true)),
         ((0, 5), (50, 52), (5, true)),
@@ -148,6 +148,30 @@ fn history_is_at_risk_while_nodes_fetch_blocks_that_under_a_quorum_holds() {
             report.to_string().contains("empty no other disk"),
             is_at_risk
         );
+    }
+}
+
+/// Every node names the same nodes, and a hostile one names all others.
+#[test]
+fn node_that_refills_its_history_counts_as_failed_although_it_holds_every_block() {
+    for (refilling_count, expected_margin) in [(0, 4), (1, 3), (4, 0), (8, 0)] {
+        let report = build_report(13, |index, status| {
+            let named_count = if index == 12 { 12 } else { refilling_count };
+            let nodes = (0..named_count).map(NodeId);
+            (status.problems).extend(nodes.map(|node| Problem::RefillingHistory { node }));
+        });
+        assert_eq!(
+            (report.has_quorum, report.quorum_margin),
+            (true, expected_margin)
+        );
+        assert_eq!(report.problems.len(), usize::from(refilling_count));
+        assert_eq!(report.backfill.is_history_at_risk, refilling_count > 0);
+        let text = report.to_string();
+        assert!(
+            text.contains(&format!("{expected_margin} more may fail")),
+            "{text}"
+        );
+        assert_eq!(text.contains("empty no other disk"), refilling_count > 0);
     }
 }
 

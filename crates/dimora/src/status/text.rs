@@ -120,25 +120,26 @@ impl StatusReport {
         let services = || self.nodes.iter().filter_map(|node| node.service.as_ref());
         // The log of a node with an empty disk starts at block 1 too.
         let voters = self.nodes.iter().filter(|it| it.role == Some(Role::Voting));
-        let heights = voters.filter_map(|node| Some(node.service.as_ref()?.oldest_block_height));
-        let Some(oldest_height) = heights.clone().min() else {
+        let heights = voters
+            .clone()
+            .filter_map(|node| Some(node.service.as_ref()?.oldest_block_height));
+        let Some(oldest_height) = heights.min() else {
             return Ok(());
         };
-        let holder_count = heights.filter(|height| *height == oldest_height).count();
+        let is_holder = |node: &&NodeReport| {
+            !node.is_refilling
+                && (node.service.as_ref()).is_some_and(|it| it.oldest_block_height == oldest_height)
+        };
+        let holder_count = voters.filter(is_holder).count();
         writeln!(
             formatter,
             "History   {holder_count} of the voting nodes hold the blocks from {oldest_height}"
         )?;
         if !self.backfill.backfilling_nodes.is_empty() {
             let nodes = format_nodes(&self.backfill.backfilling_nodes);
-            let advice = if self.backfill.is_history_at_risk {
-                "; empty no other disk"
-            } else {
-                ""
-            };
             writeln!(
                 formatter,
-                "Backfill  node {nodes} still fetches older blocks{advice}"
+                "Backfill  node {nodes} still fetches older blocks or their history; empty no other disk"
             )?;
         }
         let ages_s = services().filter_map(|it| it.backup_age_s);

@@ -44,6 +44,7 @@
  * @property {string[]} problems
  * @property {Status} status
  * @property {number} ledger_height
+ * @property {number} quorum_margin
  * @property {Record<number, string>} bank_names
  * @property {Sample[]} samples
  * @property {{view: number, kind: string, time: number | null}[]} markers
@@ -118,10 +119,9 @@ function renderVerdict({ cluster_name, regions, health, problems, status }) {
 }
 
 /** @param {Overview} overview */
-function renderSummary({ status }) {
+function renderSummary({ status, quorum_margin: margin }) {
   const service = /** @type {Service} */ (status.nodes[status.node].service);
   const { rates } = service;
-  const margin = status.voting_node_count - status.quorum;
   const cooldownS = Math.ceil(status.watchdog.cooldown_remaining_ms / 1000);
   /** @type {[string, Child][]} */
   const figures = [

@@ -3,5 +3,6 @@
 mod backups;
 mod maintenance;
 mod pruned_history;
+mod refilling;
 mod retention;
 mod unagreed_blocks;

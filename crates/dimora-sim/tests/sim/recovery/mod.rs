@@ -10,6 +10,7 @@ pub mod lane_epochs;
 mod log_damage;
 mod long_gaps;
 mod lost_certificates;
+mod pruned_peers;
 mod rejoining;
 mod restores;
 mod rolling_repairs;

@@ -12,6 +12,7 @@ use dimora_types::Height;
 
 use super::{LogReader, LogState};
 use crate::error::{Result, tolerate_damage};
+use crate::height_ranges::HeightRanges;
 use crate::layout::GAPS_NAME;
 
 impl LogState {
@@ -57,7 +58,8 @@ impl LogReader {
         }
     }
 
-    fn write_gaps(&self, starts: BTreeSet<Height>) -> Result<()> {
+    /// Durably replaces the first missing blocks of all gaps.
+    pub fn write_gaps(&self, starts: BTreeSet<Height>) -> Result<()> {
         self.state.lock().gap_starts.clone_from(&starts);
         self.directory.write_value_with_copy(GAPS_NAME, &starts)
     }
@@ -75,6 +77,18 @@ impl LogReader {
     pub fn get_contiguous_first_height(&self) -> Height {
         let last_gap = self.list_gaps().pop();
         last_gap.map_or_else(|| self.get_first_height(), |gap| gap.end)
+    }
+
+    /// Returns true if an execution of the log can derive everything else: it has neither pruned a block
+    /// nor skipped one.
+    pub fn is_replayable(&self) -> bool {
+        self.get_contiguous_first_height() == 1
+    }
+
+    /// Returns the heights below `end_height` that are neither pruned nor skipped. It reads no file.
+    pub fn list_retained_ranges(&self, end_height: Height) -> HeightRanges {
+        let gaps = self.list_gaps().into_iter().collect();
+        HeightRanges::from(self.get_first_height()..end_height).subtract(&gaps)
     }
 
     /// For a tool: leaves only the segments after the last gap in this log, and returns each gap with a

@@ -30,6 +30,8 @@ pub(super) enum AccountStep {
     /// No entry that the account still lacks is in a block after both this one and the first needed one.
     Ended {
         max_absent_height: Height,
+        /// Set if a peer that may hold needed entries has not responded.
+        has_timed_out: bool,
     },
 }
 
@@ -65,7 +67,11 @@ impl AccountFetch {
         let max_absent_height = bound.unwrap_or(Height::MAX);
         // A hostile peer that answers first must not end the visit while needed entries may follow.
         if max_absent_height < self.first_height || responses.is_over(now) {
-            return Ok(AccountStep::Ended { max_absent_height });
+            let has_timed_out = max_absent_height >= self.first_height && !responses.is_complete();
+            return Ok(AccountStep::Ended {
+                max_absent_height,
+                has_timed_out,
+            });
         }
         self.responses = Some(responses);
         Ok(AccountStep::Continuing)
@@ -75,8 +81,10 @@ impl AccountFetch {
         let ChunkRange { bank, currency, .. } = self.range;
         for _ in 0..STEP_CHUNK_COUNT {
             if self.range.entry_count == 0 {
-                let max_absent_height = 0;
-                return Ok(AccountStep::Ended { max_absent_height });
+                return Ok(AccountStep::Ended {
+                    max_absent_height: 0,
+                    has_timed_out: false,
+                });
             }
             let number = get_last_chunk_number(self.range.entry_count);
             let chunk = reader.state.history.read_chunk(bank, currency, number)?;

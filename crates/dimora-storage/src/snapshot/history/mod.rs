@@ -1,16 +1,18 @@
-//! Fetches the account entries and the evidence that a node lacks, unless f+1 peers claim block 1, from which it can
-//! derive them.
+//! Fetches the account entries, the outcomes and the evidence that a node lacks, unless f+1 peers claim block 1, from
+//! which it can derive them.
 //!
 //! Invariant (T1, T2): the node takes only what f+1 peers have sent identically under confirmed keys. One of them is
 //! correct, and has derived it from agreed blocks or has taken it by the same rule.
 
 mod account_fetch;
+mod outcome_fetch;
 mod responses;
 
 use std::time::Duration;
 
 use account_fetch::{AccountFetch, AccountStep};
 use dimora_types::{ChunkRange, Evidence, Height, NodeId, StateRequest, StateResponse, View};
+use outcome_fetch::{OutcomeFetch, OutcomeResponse, OutcomeStep};
 use responses::Responses;
 
 use super::Requests;
@@ -39,18 +41,23 @@ pub(super) struct HistoryFetcher {
     pass_delay: Duration,
 }
 
-/// One visit of all missing evidence, and then of all accounts.
+/// One visit of all missing evidence, then of all accounts, and then of the missing outcomes.
 struct Pass {
     views: Vec<View>,
     evidence: Option<(View, Responses<Option<Box<Evidence>>>)>,
     accounts: Vec<ChunkRange>,
     account: Option<AccountFetch>,
+    outcomes: OutcomeFetch,
     /// The entries from this block on are needed.
     first_height: Height,
     /// The history's losses when the pass began.
     loss_mark: LossMark,
     /// No entry that the visited accounts still lack is in a later block.
     max_absent_height: Height,
+    /// The same for the outcomes.
+    max_skipped_height: Height,
+    /// Set if a peer that may hold something missing has not responded.
+    has_timed_out: bool,
     unflushed_count: usize,
 }
 
@@ -74,7 +81,9 @@ impl HistoryFetcher {
 
     pub fn has_local_work(&self) -> bool {
         self.pass.as_ref().is_some_and(|pass| {
-            pass.evidence.is_none() && !pass.account.as_ref().is_some_and(AccountFetch::is_waiting)
+            pass.evidence.is_none()
+                && !pass.outcomes.is_waiting()
+                && !pass.account.as_ref().is_some_and(AccountFetch::is_waiting)
         })
     }
 
@@ -89,6 +98,13 @@ impl HistoryFetcher {
         if first_height != self.first_block.0 {
             self.first_block = (first_height, now);
         }
+        {
+            // Execution advances the merges only as entries arrive.
+            let mut history = self.reader.state.history.lock_entries();
+            if history.has_damaged_run() {
+                history.advance_merges()?;
+            }
+        }
         let pass = self.pass.take();
         let pass = pass.or_else(|| (now >= self.next_pass_at).then(|| self.plan_pass(now))?);
         let Some(mut pass) = pass else {
@@ -98,6 +114,7 @@ impl HistoryFetcher {
         let mut send_to_all = |request| requests.extend(peers.iter().map(|peer| (*peer, request)));
         if pass.advance_evidence(&self.reader, now, &mut send_to_all)
             || pass.advance_accounts(&self.reader, now, &mut send_to_all)?
+            || pass.advance_outcomes(&self.reader, now, &mut send_to_all)?
         {
             self.pass = Some(pass);
             return Ok(());
@@ -105,10 +122,15 @@ impl HistoryFetcher {
         let state = &self.reader.state;
         (state.history).lower_lost_height(pass.loss_mark, pass.max_absent_height);
         state.write_history_checkpoint()?;
+        if !pass.has_timed_out {
+            let absent_height = pass.max_absent_height.min(pass.loss_mark.max_lost_height);
+            (state.retention)
+                .set_max_unavailable_height(absent_height.max(pass.max_skipped_height));
+        }
         let is_complete = self.plan_pass(now).is_none();
         tracing::info!(
             is_complete,
-            "fetched account entries and evidence from the peers"
+            "fetched account entries, outcomes and evidence from the peers"
         );
         self.pass_delay = match is_complete {
             true => MIN_PASS_DELAY,
@@ -128,12 +150,26 @@ impl HistoryFetcher {
             (StateResponse::Chunks { range, list }, _, Some(account)) => {
                 account.record_chunks(peer, range, list);
             }
+            (
+                StateResponse::Outcomes {
+                    start,
+                    parts,
+                    next_stored_height,
+                },
+                ..,
+            ) => {
+                let response = OutcomeResponse {
+                    parts: parts.clone(),
+                    next_stored_height: *next_stored_height,
+                };
+                pass.outcomes.record_parts(peer, *start, response);
+            }
             _ => {}
         }
     }
 
     /// Returns `None` if nothing is missing, if an execution from block 1 can derive it, or while older blocks
-    /// arrive, whose entries would need another pass.
+    /// arrive or a damaged run awaits its merge, either of which would need another pass.
     fn plan_pass(&self, now: Duration) -> Option<Pass> {
         let state = &self.reader.state;
         let (first_height, first_block_since) = self.first_block;
@@ -141,13 +177,18 @@ impl HistoryFetcher {
         let awaits_blocks = peer_first_height.saturating_add(1) < first_height
             && now < first_block_since + BACKFILL_TIMEOUT
             && (state.retention.keeps_history() || state.retention.lacks_unreleased_blocks());
-        if first_height == 1 || peer_first_height <= 1 || awaits_blocks {
+        let is_derivable = self.reader.log.is_replayable() || peer_first_height <= 1;
+        if is_derivable || awaits_blocks || state.history.lock_entries().has_damaged_run() {
             return None;
         }
         let views = state.history.evidence().list_missing_views();
         let loss_mark = state.history.lock_entries().get_loss_mark();
         let lacks_entries = loss_mark.max_lost_height >= first_height;
-        (lacks_entries || !views.is_empty()).then(|| Pass {
+        let missing_outcomes = self.reader.list_missing_outcomes();
+        (lacks_entries || !views.is_empty() || !missing_outcomes.is_empty()).then(|| Pass {
+            outcomes: OutcomeFetch::new(missing_outcomes),
+            max_skipped_height: 0,
+            has_timed_out: false,
             views,
             evidence: None,
             accounts: match lacks_entries {
@@ -206,7 +247,11 @@ impl Pass {
             AccountStep::Continuing => {}
             AccountStep::Request(range) => send_to_all(StateRequest::Chunks(range)),
             AccountStep::Imported { chunk_count } => self.unflushed_count += chunk_count,
-            AccountStep::Ended { max_absent_height } => {
+            AccountStep::Ended {
+                max_absent_height,
+                has_timed_out,
+            } => {
+                self.has_timed_out |= has_timed_out;
                 self.max_absent_height = self.max_absent_height.max(max_absent_height);
                 self.account = None;
             }
@@ -214,6 +259,28 @@ impl Pass {
         if self.unflushed_count >= FLUSH_CHUNK_COUNT {
             self.unflushed_count = 0;
             reader.state.write_history_checkpoint()?;
+        }
+        Ok(true)
+    }
+
+    /// Returns false once every missing height has been visited.
+    fn advance_outcomes(
+        &mut self,
+        reader: &Reader,
+        now: Duration,
+        send_to_all: &mut impl FnMut(StateRequest),
+    ) -> Result<bool> {
+        match self.outcomes.advance(reader, now)? {
+            OutcomeStep::Continuing => {}
+            OutcomeStep::Request(start) => send_to_all(StateRequest::Outcomes(start)),
+            OutcomeStep::Skipped {
+                end_height,
+                has_all_responses,
+            } => {
+                self.max_skipped_height = end_height - 1;
+                self.has_timed_out |= !has_all_responses;
+            }
+            OutcomeStep::Ended => return Ok(false),
         }
         Ok(true)
     }

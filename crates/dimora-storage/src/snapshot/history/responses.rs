@@ -30,7 +30,16 @@ impl<T> Responses<T> {
 
     /// Returns true if no further response is awaited.
     pub fn is_over(&self, now: Duration) -> bool {
-        self.by_peer.len() == self.peer_count || now >= self.deadline
+        self.is_complete() || now >= self.deadline
+    }
+
+    /// Returns true if every peer has responded.
+    pub fn is_complete(&self) -> bool {
+        self.by_peer.len() == self.peer_count
+    }
+
+    pub fn list_values(&self) -> impl Iterator<Item = &T> {
+        self.by_peer.values()
     }
 
     /// Returns a value that `select` finds in f+1 responses.

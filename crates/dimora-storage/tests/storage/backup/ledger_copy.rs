@@ -8,7 +8,8 @@ use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 use dimora_types::*;
 
-use crate::script::{certify_header, forge_value};
+use crate::faults::damage::prune_store;
+use crate::script::{Script, certify_header, forge_value};
 
 const CHECKPOINT_HEIGHT: Height = 8;
 const LAST_HEIGHT: Height = 10;
@@ -121,4 +122,27 @@ fn forged_entry_is_replaced_by_a_replay() {
         count_executed_blocks(&cluster, &disk, BankId(3)),
         LAST_HEIGHT
     );
+}
+
+#[test]
+fn copy_stays_readable_while_its_node_prunes() {
+    let (script, disk) = (Script::new(60), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 60);
+    let store = script.open_store(&disk).unwrap();
+    let (source, options) = (Arc::new(disk.clone()), VerifyOptions::default());
+    let copy = LedgerCopy::open(
+        source,
+        &script.cluster.file,
+        &options,
+        CopyScope::State,
+        |_| {},
+    )
+    .unwrap();
+    prune_store(&store.reader, 1);
+    for height in 1..=60 {
+        assert!(
+            copy.reader.read_block(height).unwrap().is_some(),
+            "block {height}"
+        );
+    }
 }

@@ -6,6 +6,7 @@ use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::*;
 
+use crate::faulty_disk::FaultyDisk;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
 
 fn apply_retention(reader: &Reader, retention: Retention) -> Result<(), StorageError> {
@@ -171,6 +172,41 @@ fn pruning_stops_at_the_limit_of_the_retention_rule() {
             "{below_height:?}, {keep_log_mib:?}, {oldest_peer_height}"
         );
     }
+}
+
+/// The operators have named this node while the one that they had named before still refills.
+#[test]
+fn named_node_keeps_the_blocks_that_too_few_peers_hold_while_it_has_space() {
+    let (script, disk) = (Script::new(40), FaultyDisk::default());
+    disk.set_available_percent(50);
+    let mut store = Store::open(
+        Arc::new(disk.clone()),
+        &script.cluster.file,
+        create_options(),
+    )
+    .unwrap();
+    script.advance_store(&mut store, 40);
+    let retention = Retention::Prune {
+        local_segment_count: 1,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    let mut prune_under = |prune_below_height, replicated_height| {
+        let rule = dimora_types::RetentionRule {
+            pruning_nodes: vec![dimora_types::NodeId(0)],
+            prune_below_height,
+            keep_log_mib: None,
+        };
+        maintenance.set_pruning_permission(rule.get_permission(dimora_types::NodeId(0)));
+        maintenance.set_replicated_height(replicated_height);
+        while maintenance.process_sealed_segments().unwrap() {}
+        store.reader.get_first_height()
+    };
+    assert_eq!(prune_under(None, 30), 1);
+    let first_height = prune_under(Some(20), 30);
+    assert!((15..=20).contains(&first_height), "{first_height}");
+    assert_eq!(prune_under(None, u64::MAX), first_height);
+    disk.set_available_percent(10);
+    assert!(prune_under(None, u64::MAX) > 30);
 }
 
 #[test]

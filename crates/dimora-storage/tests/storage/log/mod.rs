@@ -1,5 +1,6 @@
 //! The block log and the outcome log.
 
+mod absent_blocks;
 mod backfill;
 mod compaction;
 mod forks;
