@@ -13,7 +13,7 @@ use crate::backup::restore_in_place;
 use crate::commit::Sequences;
 use crate::directory::DataDirectory;
 use crate::disk::Disk;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, catch_damage};
 use crate::identity::{Origin, Purpose, inspect_directory, write_identity};
 use crate::journal::Journal;
 use crate::layout::{
@@ -78,7 +78,7 @@ impl InstalledEra {
 
     fn read_file(directory: &DataDirectory, cluster: &ClusterFile) -> Result<Self> {
         if directory.contains_value(ERA_NAME)? {
-            return directory.read_value_or_copy(ERA_NAME);
+            return read_era_file(directory);
         }
         Ok(Self {
             number: 0,
@@ -94,8 +94,13 @@ pub(crate) fn copy_era(source: &DataDirectory, target: &DataDirectory) -> Result
     if !source.contains_value(ERA_NAME)? {
         return Ok(());
     }
-    let installed: InstalledEra = source.read_value_or_copy(ERA_NAME)?;
-    target.write_value_with_copy(ERA_NAME, &installed)
+    target.write_value_with_copy(ERA_NAME, &read_era_file(source)?)
+}
+
+/// Nothing else tells the era of the journal, or whether the node has promised to leave it.
+fn read_era_file(directory: &DataDirectory) -> Result<InstalledEra> {
+    catch_damage(directory.read_value_or_copy(ERA_NAME))?
+        .map_err(|cause| StorageError::DamagedEra(Box::new(cause)))
 }
 
 /// Refuses a directory that belongs to another era than `cluster`, and starts an installed one.

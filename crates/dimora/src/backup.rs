@@ -127,7 +127,14 @@ impl CreateOptions {
         let (data_dir, backup_dir) = (self.data_dir.display(), self.backup_dir.display());
         let report = (write_directory(&self.backup_dir, job).await?)
             .with_context(|| format!("cannot copy {data_dir} to {backup_dir}"))?;
-        if !self.snapshot && report.first_height > 1 {
+        if report.earlier_block_count > 0 {
+            print_diagnostic(format_args!(
+                "warning: the backup has only {} of blocks 1 to {}, because a snapshot has left a gap \
+                 in the node's log",
+                report.earlier_block_count,
+                report.first_height - 1
+            ));
+        } else if !self.snapshot && report.first_height > 1 {
             print_diagnostic(format_args!(
                 "warning: the backup lacks blocks 1 to {}; if the node has an archive directory, \
                  pass --archive",
@@ -149,8 +156,8 @@ impl CreateOptions {
         }
         if let Some(height) = report.omitted_height.filter(|_| !self.snapshot) {
             print_diagnostic(format_args!(
-                "warning: the backup lacks the node's blocks up to {height}, because a snapshot \
-                 has left a gap between those and block {}",
+                "warning: the backup lacks the node's blocks up to {height}, because one of \
+                 their segments is damaged and a snapshot has left a gap between those and block {}",
                 report.first_height
             ));
         }
@@ -317,6 +324,20 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
             last_height + report.cut_block_count
         )?;
     }
+    if report.earlier_block_count > 0 {
+        write!(
+            text,
+            "\nRestored {} older blocks, which precede a gap from a snapshot.",
+            report.earlier_block_count
+        )?;
+    }
+    if report.omitted_block_count > 0 {
+        write!(
+            text,
+            "\nOmitted {} blocks before a gap from a snapshot, which are damaged or have no certificate. They stay in the backup.",
+            report.omitted_block_count
+        )?;
+    }
     if let Some(count) = report.carried_block_count {
         write!(
             text,
@@ -327,8 +348,8 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
     if report.checkpoint_height > 0 {
         write!(
             text,
-            "\nEvidence up to block {}, and history that no running hash proves, were not taken. \
-             The node rebuilds them once it holds every block from 1.",
+            "\nEvidence and outcomes up to block {}, and history that no running hash proves, were not taken. \
+             The node rebuilds them from block 1, or fetches them from f+1 peers.",
             report.checkpoint_height
         )?;
     }

@@ -25,8 +25,10 @@ use crate::state::retry_read;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct BackupReport {
-    /// The oldest block in the backup.
+    /// The oldest block in the backup that no gap follows.
     pub first_height: Height,
+    /// The blocks in the backup before a gap from a snapshot.
+    pub earlier_block_count: u64,
     pub last_height: Height,
     /// The last block with a certificate. A restore cuts the later ones.
     pub certified_height: Height,
@@ -39,7 +41,7 @@ pub struct BackupReport {
     pub is_history_incomplete: bool,
     /// True if the node has archived blocks from before the backup's first.
     pub lacks_archived_blocks: bool,
-    /// The last block that the node holds before a gap from a snapshot, if the backup starts after it.
+    /// The last block that the node holds before a gap from a snapshot, if the backup omits it.
     pub omitted_height: Option<Height>,
 }
 
@@ -63,7 +65,7 @@ pub fn create_backup(
     let earlier = earlier.transpose()?.unwrap_or_default();
     let source = retry_read(|| Source::open(&directory, cluster, options, &earlier))?;
     let (plan, first_height) = (&source.plan, source.plan.get_first_height());
-    let source_first_height = source.log.get_first_height();
+    let source_first_height = source.log.get_contiguous_first_height();
     let state = StateFiles::select(
         source.state,
         source_first_height,
@@ -100,6 +102,10 @@ pub fn create_backup(
         return Err(StorageError::BackupGap(last_height + 1));
     }
     match (earlier.last_tip, options.scope) {
+        // No hash chain leads across a gap.
+        (Some(tip), BackupScope::Full) if tip.height + 1 < first_height => {
+            check_same_chain(&source.log, tip)?
+        }
         (Some(tip), BackupScope::Full) => check_same_chain(&log, tip)?,
         // The source may have pruned that block.
         (Some(tip), BackupScope::Snapshot) => {
@@ -138,16 +144,20 @@ pub fn create_backup(
         removed_names,
         quarantined_names,
     })?;
+    let earlier_ranges = log.list_retained_ranges(first_height);
     Ok(BackupReport {
         first_height,
+        earlier_block_count: earlier_ranges.count_heights(),
         last_height,
         certified_height,
         checkpoint_height,
         segment_count: log.list_segments().len() as u64,
         copied_bytes,
         reused_bytes,
-        lacks_archived_blocks: archived_height.is_some_and(|height| height < first_height),
-        omitted_height: (source.last_gap.map(|gap| gap.start - 1)).filter(|it| *it < first_height),
+        lacks_archived_blocks: archived_height
+            .is_some_and(|height| height < log.get_first_height()),
+        omitted_height: (source.omitted_height)
+            .filter(|it| *it < first_height && !earlier_ranges.contains(*it)),
         is_history_incomplete: first_height > 1 && !state.has_history_from(first_height),
     })
 }

@@ -2,6 +2,7 @@
 //! loses nothing that the earlier one could restore.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use dimora_types::{ClusterFile, Height, Tip};
 
@@ -22,6 +23,7 @@ pub(super) struct EarlierBackup {
     pub file_names: BTreeSet<String>,
     /// By first height. `None` for a segment that is damaged or missing.
     pub segments: BTreeMap<Height, Option<SegmentSummary>>,
+    pub gaps: Vec<Range<Height>>,
     pub last_height: Height,
     /// Of the last block that can be read.
     pub last_tip: Option<Tip>,
@@ -75,6 +77,9 @@ impl EarlierBackup {
             }
             earlier.segments.insert(first_height, summary);
         }
+        let log = LogReader::with_segments(target.clone(), None, earlier.segments.keys().copied());
+        log.load_gaps()?;
+        earlier.gaps = log.list_gaps();
         let intact_segments = earlier.segments.iter().filter(|(_, it)| it.is_some());
         let intact_heights = intact_segments.map(|(height, _)| *height);
         let log = LogReader::with_segments(target.clone(), None, intact_heights);

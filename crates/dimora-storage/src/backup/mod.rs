@@ -2,6 +2,7 @@
 
 mod create;
 mod earlier;
+mod earlier_blocks;
 mod execution;
 mod manifest;
 mod options;

@@ -11,6 +11,7 @@ use dimora_types::{
     BlockCertificate, BlockCertificateError, ClusterFile, Height, admit_certificate,
 };
 
+use super::earlier_blocks::restore_earlier_blocks;
 use super::execution::CheckedExecution;
 use super::manifest::{Completeness, check_completeness};
 use super::options::check_cancellation;
@@ -83,6 +84,10 @@ pub struct RestoreReport {
     pub last_height: Height,
     /// The later blocks of the copy, which no certificate under unrevoked keys covers.
     pub cut_block_count: u64,
+    /// The restored blocks before a gap from a snapshot, which `first_height` follows.
+    pub earlier_block_count: u64,
+    /// The other blocks before that gap, which are damaged or which no certificate covers.
+    pub omitted_block_count: u64,
     /// The blocks after `last_height` from the previous data directory, or `None` without one.
     pub carried_block_count: Option<u64>,
     /// The height of the copy's checkpoint if execution started there, and otherwise 0.
@@ -135,6 +140,7 @@ pub(crate) fn restore_in_place(
         .iter()
         .rfind(|it| **it <= report.last_height + 1);
     let is_superseded = |name: &String| match SEGMENT_NAMES.parse_name(name) {
+        Some(height) if height < report.first_height => report.omitted_block_count == 0,
         Some(height) => report.cut_block_count == 0 || Some(&height) < last_kept,
         None if name == MANIFEST_NAME || name.starts_with(IDENTITY_NAME) => true,
         None => report.checkpoint_height == 0 && !name.starts_with(JOURNAL_NAME),
@@ -161,16 +167,10 @@ fn build_directory(
     let previous = previous.map(|disk| PreviousDirectory::open(target.with_disk(disk)));
     let previous = previous.transpose()?;
     let log = Arc::new(LogReader::open(source.clone(), None)?);
-    if options.deferred != DeferredWork::None {
-        // A resumption takes the blocks after the last gap that a snapshot has left.
-        log.split_at_gaps()?;
-    }
+    let earlier_parts = log.split_at_gaps()?;
     // No hash chain ties the source's segments before a gap to a certificate.
-    let mut dropped_heights = log.exclude_segments_before_archived()?;
+    let dropped_heights = log.exclude_segments_before_archived()?;
     let mut first_height = log.get_first_height();
-    if let Some(previous) = previous.as_ref().filter(|_| dropped_heights.is_empty()) {
-        dropped_heights = previous.list_unarchived_segments(first_height);
-    }
     if !dropped_heights.is_empty() {
         return Err(StorageError::UnarchivedSegments(dropped_heights).into());
     }
@@ -257,6 +257,12 @@ fn build_directory(
     executor.write_checkpoint()?;
     let last_proposal = executor.last_proposal().cloned();
     drop(executor);
+    let earlier = restore_earlier_blocks(&earlier_parts, target, cluster, options)?;
+    report.earlier_block_count = earlier.restored_count;
+    report.omitted_block_count = earlier.omitted_count;
+    if !earlier.gap_starts.is_empty() {
+        LogReader::open(target.clone(), None)?.write_gaps(earlier.gap_starts)?;
+    }
     if let Some(previous) = previous {
         report.carried_block_count = Some(previous.carry_over(target, last_proposal, options)?);
     } else {

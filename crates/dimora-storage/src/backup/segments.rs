@@ -1,9 +1,10 @@
 //! Builds a backup's log from the intact segments of the earlier backup and from the source's.
 //!
-//! Invariant: the result is one hash chain without a gap, which holds every block of the earlier
-//! backup and ends in the source's last block.
+//! Invariant: the result holds every block of the earlier backup, and ends in the source's last block. It is one
+//! hash chain, except where a snapshot has left a gap in the log of the source.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use dimora_types::{BlockCertificate, BlockCertificateError, ClusterFile, Height, Tip};
 
@@ -34,51 +35,87 @@ impl SegmentSummary {
     }
 }
 
-/// The segments of the new backup by first height: with a summary if the earlier backup's file stays,
-/// and without one if the source's is copied. It is never empty.
-pub(super) struct SegmentPlan(BTreeMap<Height, Option<SegmentSummary>>);
+pub(super) struct SegmentPlan {
+    /// The segments of the new backup by first height: with a summary if the earlier backup's file stays,
+    /// and without one if the source's is copied. It is never empty.
+    segments: BTreeMap<Height, Option<SegmentSummary>>,
+    /// The first heights of those that follow a gap.
+    gap_ends: BTreeSet<Height>,
+}
 
 impl SegmentPlan {
     /// Copies every segment of `source_heights`, which is not empty.
     pub fn new(source_heights: &[Height]) -> Self {
-        Self(source_heights.iter().map(|it| (*it, None)).collect())
-    }
-
-    /// Goes back from the last of `source_heights`, and copies only what `earlier` lacks.
-    pub fn extend_earlier(source_heights: &[Height], earlier: &EarlierBackup) -> Result<Self> {
-        let mut plan = Self::new(&source_heights[source_heights.len() - 1..]);
-        loop {
-            let end_height = plan.get_first_height();
-            let kept = earlier.segments.range(..end_height).next_back();
-            let source_count = source_heights.partition_point(|it| *it < end_height);
-            match (kept, source_heights[..source_count].last()) {
-                (Some((height, Some(summary))), _) if summary.last.height + 1 >= end_height => {
-                    plan.0.insert(*height, Some(*summary))
-                }
-                (_, Some(height)) => plan.0.insert(*height, None),
-                (Some((_, Some(summary))), None) => {
-                    return Err(StorageError::BackupGap(summary.last.height + 1));
-                }
-                (Some((height, None)), None) => {
-                    let name = SEGMENT_NAMES.format_name(*height);
-                    return Err(StorageError::DamagedBackup(name));
-                }
-                (None, None) => return Ok(plan),
-            };
+        Self {
+            segments: source_heights.iter().map(|it| (*it, None)).collect(),
+            gap_ends: BTreeSet::new(),
         }
     }
 
+    /// Goes back from the last segment of `source`, and copies only what `earlier` lacks.
+    pub fn extend_earlier(source: &LogReader, earlier: &EarlierBackup) -> Result<Self> {
+        let (source_heights, source_gaps) = (source.list_segments(), source.list_gaps());
+        let mut plan = Self::new(&source_heights[source_heights.len() - 1..]);
+        loop {
+            let end_height = plan.segments.keys().next().copied().unwrap_or(1);
+            let kept = earlier.segments.range(..end_height).next_back();
+            let source_count = source_heights.partition_point(|it| *it < end_height);
+            let copied_height = source_heights[..source_count].last().copied();
+            let find_gap_start = |gaps: &[Range<Height>]| {
+                let gap = gaps.iter().find(|gap| gap.contains(&(end_height - 1)));
+                gap.map(|gap| gap.start)
+            };
+            // The height after the last block before `end_height` that the source holds.
+            let copied_end =
+                copied_height.map(|_| find_gap_start(&source_gaps).unwrap_or(end_height));
+            let (height, summary, segment_end) = match (kept, copied_height.zip(copied_end)) {
+                (Some((&height, Some(summary))), copied)
+                    if copied.is_none_or(|(_, end)| summary.last.height + 1 >= end) =>
+                {
+                    (height, Some(*summary), summary.last.height + 1)
+                }
+                (Some((&height, None)), copied) if copied.is_none_or(|(_, end)| end <= height) => {
+                    return Err(StorageError::DamagedBackup(
+                        SEGMENT_NAMES.format_name(height),
+                    ));
+                }
+                (_, Some((height, end))) => (height, None, end),
+                (_, None) => return Ok(plan),
+            };
+            if segment_end < end_height {
+                // Only a block in common shows that the earlier backup is of the source's chain.
+                let is_linked =
+                    segment_end <= earlier.last_height || copied_end >= Some(segment_end);
+                let is_skipped =
+                    copied_end.is_some() || find_gap_start(&earlier.gaps) == Some(segment_end);
+                if !(is_linked && is_skipped) {
+                    return Err(StorageError::BackupGap(segment_end));
+                }
+                plan.gap_ends.insert(end_height);
+            }
+            plan.segments.insert(height, summary);
+        }
+    }
+
+    /// Returns the oldest block after the last gap.
     pub fn get_first_height(&self) -> Height {
-        self.0.keys().next().copied().unwrap_or(1)
+        let first_height = self.gap_ends.last().or(self.segments.keys().next());
+        first_height.copied().unwrap_or(1)
     }
 
     pub fn list_copied_heights(&self) -> impl Iterator<Item = Height> {
-        let copied = self.0.iter().filter(|(_, summary)| summary.is_none());
+        let copied = self
+            .segments
+            .iter()
+            .filter(|(_, summary)| summary.is_none());
         copied.map(|(height, _)| *height)
     }
 
     pub fn list_kept_names(&self) -> impl Iterator<Item = String> {
-        let kept = self.0.iter().filter(|(_, summary)| summary.is_some());
+        let kept = self
+            .segments
+            .iter()
+            .filter(|(_, summary)| summary.is_some());
         kept.map(|(height, _)| SEGMENT_NAMES.format_name(*height))
     }
 
@@ -91,11 +128,15 @@ impl SegmentPlan {
         target: &DataDirectory,
         options: &BackupOptions,
     ) -> Result<(LogReader, Height)> {
-        let (heights, kept_files) = (self.0.keys().copied(), Some(target.clone()));
+        let (heights, kept_files) = (self.segments.keys().copied(), Some(target.clone()));
         let log = LogReader::with_segments(staged.clone(), kept_files, heights);
         let mut previous: Option<Tip> = None;
-        for (&first_height, kept) in &self.0 {
+        let mut gap_starts = BTreeSet::new();
+        for (&first_height, kept) in &self.segments {
             check_cancellation(&options.is_cancelled)?;
+            if let Some(last) = previous.take_if(|_| self.gap_ends.contains(&first_height)) {
+                gap_starts.insert(last.height + 1);
+            }
             if let Some(last) = previous.filter(|last| last.height + 1 < first_height) {
                 return Err(StorageError::BackupGap(last.height + 1));
             }
@@ -109,6 +150,9 @@ impl SegmentPlan {
                 }
             }
             previous = Some(summary.last);
+        }
+        if !gap_starts.is_empty() {
+            log.write_gaps(gap_starts)?;
         }
         Ok((log, previous.map_or(0, |last| last.height)))
     }
@@ -165,7 +209,7 @@ pub(super) fn find_certified_height(
     cluster: &ClusterFile,
     last_height: Height,
 ) -> Result<Height> {
-    for height in (log.get_first_height()..=last_height).rev() {
+    for height in (log.get_contiguous_first_height()..=last_height).rev() {
         if let Some(certificate) = log.read_certificate(height)?
             && is_usable(log, cluster, &certificate)?
         {

@@ -1,7 +1,5 @@
 //! The files of a data directory that a backup copies, as they were at one moment.
 
-use std::ops::Range;
-
 use dimora_types::{ClusterFile, Evidence, Height};
 
 use super::earlier::EarlierBackup;
@@ -16,9 +14,10 @@ use crate::log::{ArchiveList, LogReader};
 pub(super) struct Source {
     pub state: StateCandidate,
     pub evidence_views: Vec<u64>,
-    /// The segments after `last_gap`.
+    /// Without the segments before a gap if one of them is damaged, since no peer may be able to repair it.
     pub log: LogReader,
-    pub last_gap: Option<Range<Height>>,
+    /// The last block of those segments.
+    pub omitted_height: Option<Height>,
     pub plan: SegmentPlan,
 }
 
@@ -37,17 +36,22 @@ impl Source {
             ArchiveList::check_archive(directory, archive)?;
         }
         log.select_archived_segments()?;
-        let last_gap = log.split_at_gaps()?.pop().map(|(_, gap)| gap);
+        log.load_gaps()?;
+        let mut omitted_height = None;
+        if options.scope == BackupScope::Snapshot || !are_earlier_segments_intact(&log)? {
+            omitted_height = log.split_at_gaps()?.pop().map(|(_, gap)| gap.start - 1);
+        }
         let heights = log.list_segments();
         let stored = state.state.as_ref().ok().and_then(Option::as_ref);
         let checkpoint_height = stored.map_or(0, |state| state.ledger.height());
         // The node may have written another checkpoint, and pruned up to it.
-        if (heights.first()).is_none_or(|first| stored.is_some() && *first > checkpoint_height + 1)
+        if heights.is_empty()
+            || stored.is_some() && log.get_contiguous_first_height() > checkpoint_height + 1
         {
             return Err(StorageError::MissingBlock(checkpoint_height + 1));
         }
         let plan = match options.scope {
-            BackupScope::Full => SegmentPlan::extend_earlier(&heights, earlier)?,
+            BackupScope::Full => SegmentPlan::extend_earlier(&log, earlier)?,
             BackupScope::Snapshot => {
                 // The checkpoint's own block is kept, because its certificate authenticates the state.
                 let count = heights.partition_point(|first| *first <= checkpoint_height);
@@ -59,10 +63,26 @@ impl Source {
             state,
             evidence_views,
             log,
-            last_gap,
+            omitted_height,
             plan,
         })
     }
+}
+
+/// Reads the segments before the last gap.
+fn are_earlier_segments_intact(log: &LogReader) -> Result<bool> {
+    let end_height = log.get_contiguous_first_height();
+    for first_height in log
+        .list_segments()
+        .into_iter()
+        .filter(|it| *it < end_height)
+    {
+        let scan = log.scan_segment(first_height);
+        if tolerate_damage(scan.and_then(|scan| scan.check_damage()))?.is_none() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Copies the intact evidence of `views` that `target` lacks, one file at a time. Returns the names of

@@ -11,7 +11,7 @@ use crate::backup::restore::{create_copy, restore_disk, restore_with_votes};
 use crate::directory::identity::create_owner;
 use crate::directory::owner_key::{commit_key_change, create_new_owner};
 use crate::faulty_disk::FaultyDisk;
-use crate::script::{Script, create_options, flip_bit, list_files};
+use crate::script::{Script, create_options, flip_bit, list_files, read_file};
 
 const FIRST_SEGMENT_NAME: &str = "segment-000000000001.log";
 
@@ -293,26 +293,28 @@ fn a_restore_carries_the_blocks_that_only_the_data_disk_holds() {
         assert!(list_segment_heights(&disk).contains(&heights[index].max(2)));
         assert_eq!(list_files(&disk, ".tmp"), Vec::<String>::new());
 
-        node.archive.set_available_percent(50);
-        let options = node.create_options(create_owner(1));
-        let store = Store::open(Arc::new(disk), &node.script.cluster.file, options).unwrap();
-        assert!(!store.recovered.is_damaged);
-        // No block comes from a peer.
-        assert_eq!(node.script.repair_store(&store.reader), 0);
-        for height in 1..=30 {
-            assert!(store.reader.read_block(height).unwrap().is_some());
-        }
+        check_all_blocks_without_peers(&node, disk);
     }
 }
 
 #[test]
-fn a_restore_from_a_snapshot_refuses_to_drop_segments_before_the_archived_blocks() {
+fn a_restore_from_a_snapshot_keeps_the_segments_before_the_archived_blocks() {
     let (node, _) = Node::with_repair_on_data_disk();
     let backup = create_copy(&node.script, 30, BackupScope::Snapshot);
-    let restore = || restore_with_votes(&node.script, &backup, &node.data.inner);
-    check_first_segment_is_named(restore().map(drop));
-    node.data.remove_file(FIRST_SEGMENT_NAME).unwrap();
-    restore().unwrap();
+    let disk = restore_with_votes(&node.script, &backup, &node.data.inner).unwrap();
+    assert_eq!(
+        read_file(&disk, FIRST_SEGMENT_NAME),
+        read_file(&node.data.inner, FIRST_SEGMENT_NAME)
+    );
+    assert!(
+        node.script
+            .open_store(&disk)
+            .unwrap()
+            .reader
+            .read_block(1)
+            .unwrap()
+            .is_some()
+    );
 }
 
 #[test]
@@ -325,6 +327,18 @@ fn a_restore_of_a_data_directory_refuses_to_drop_segments_before_the_archived_bl
     assert_eq!(report.first_height, expected_height);
 }
 
+fn check_all_blocks_without_peers(node: &Node, disk: SimulatedDisk) {
+    node.archive.set_available_percent(50);
+    let options = node.create_options(create_owner(1));
+    let store = Store::open(Arc::new(disk), &node.script.cluster.file, options).unwrap();
+    assert!(!store.recovered.is_damaged);
+    assert_eq!(node.script.repair_store(&store.reader), 0);
+    for height in 1..=30 {
+        assert!(store.reader.read_block(height).unwrap().is_some());
+    }
+    assert_eq!(store.reader.get_contiguous_first_height(), 1);
+}
+
 /// Returns a node whose directory is restored from a backup of block 1, with its later blocks and its votes.
 fn restore_beside_archive() -> (Node, SimulatedDisk) {
     let node = Node::with_full_archive();
@@ -334,10 +348,8 @@ fn restore_beside_archive() -> (Node, SimulatedDisk) {
     (node, disk)
 }
 
-/// A known issue: the restore does not read the archive.
 #[test]
-#[should_panic(expected = "UnarchivedSegments([1])")]
-fn a_second_restore_drops_segments_that_the_archive_holds_too() {
+fn a_second_restore_is_not_refused_for_segments_that_the_archive_holds_too() {
     let (node, disk) = restore_beside_archive();
     let options = node.create_options(create_owner(1));
     let store = Store::open(Arc::new(disk.clone()), &node.script.cluster.file, options).unwrap();
@@ -345,16 +357,16 @@ fn a_second_restore_drops_segments_that_the_archive_holds_too() {
     drop(store);
     assert!(node.archive.open_file(FIRST_SEGMENT_NAME).is_ok());
     let backup = create_copy(&node.script, 30, BackupScope::Snapshot);
-    restore_with_votes(&node.script, &backup, &disk).unwrap();
+    let restored = restore_with_votes(&node.script, &backup, &disk).unwrap();
+    check_all_blocks_without_peers(&node, restored);
 }
 
-/// A known issue: only a start records that the archive has the blocks of the gap.
 #[test]
-#[should_panic(expected = "OutdatedBackup(2)")]
 fn a_second_restore_needs_no_start_after_the_first() {
     let (node, disk) = restore_beside_archive();
     let backup = create_copy(&node.script, 1, BackupScope::Full);
-    restore_with_votes(&node.script, &backup, &disk).unwrap();
+    let restored = restore_with_votes(&node.script, &backup, &disk).unwrap();
+    check_all_blocks_without_peers(&node, restored);
 }
 
 #[test]

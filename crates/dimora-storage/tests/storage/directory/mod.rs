@@ -1,5 +1,6 @@
 //! The checks with which a data directory is opened.
 
+mod era_file;
 mod file_system;
 mod format;
 pub mod identity;

@@ -8,6 +8,8 @@ use dimora_sim::{Random, SimulatedDisk};
 use dimora_storage::*;
 use dimora_types::*;
 
+use crate::backup::creation::copy_disk;
+use crate::backup::restore::restore_with_votes;
 use crate::faults::damage::prune_store;
 use crate::faults::device_errors::count_lost_entries;
 use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
@@ -74,6 +76,9 @@ fn forge_history(mut response: StateResponse) -> Option<StateResponse> {
             evidence: Some(evidence),
             ..
         } => evidence.view = View(9),
+        StateResponse::Outcomes { parts, .. } => {
+            (parts.iter_mut()).for_each(|part| *part.last_mut().unwrap() ^= 1);
+        }
         _ => {}
     }
     Some(response)
@@ -83,8 +88,33 @@ fn deny_history(mut response: StateResponse) -> Option<StateResponse> {
     if let StateResponse::Chunks { list, .. } = &mut response {
         list.chunks.clear();
         list.max_omitted_height = 0;
+    } else if let StateResponse::Outcomes {
+        parts,
+        next_stored_height,
+        ..
+    } = &mut response
+    {
+        parts.clear();
+        *next_stored_height = Height::MAX;
     }
     Some(response)
+}
+
+/// Requires that the store lacks nothing of its blocks up to `height`, and has the outcomes of `peers`.
+fn check_history(peers: &Peers, reader: &Reader, height: Height) {
+    let first_height = reader.get_first_height();
+    assert_eq!(count_absent_entries(peers.script, reader, height), 0);
+    let [actual, expected] =
+        [reader, &peers.store.reader].map(|it| it.read_outcomes(first_height..height + 1).unwrap());
+    assert!(
+        actual.is_some() && actual == expected,
+        "outcomes are missing or wrong"
+    );
+    assert_eq!(
+        reader.get_coverage().get_first_complete_height(),
+        first_height
+    );
+    assert!(!reader.is_refilling());
 }
 
 #[test]
@@ -102,13 +132,14 @@ fn check_history_fetch(script: &Script, evidence_count: usize) {
         let (mut peers, disk) = (Peers::start(script, 40), SimulatedDisk::default());
         let store = join_pruned_peers(&mut peers, &disk, height);
         assert!(count_absent_entries(script, &store.reader, height) > 0);
+        assert!(store.reader.is_refilling());
         let mut fetcher = create_history_fetcher(&peers, &store.reader);
         let filter = |peer, response| match peer {
             FIRST_PEER => alter(response),
             _ => Some(response),
         };
         peers.serve_fetcher(&mut fetcher, 30, &filter).unwrap();
-        assert_eq!(count_absent_entries(script, &store.reader, height), 0);
+        check_history(&peers, &store.reader, height);
         assert!(!store.reader.is_history_incomplete());
         let expected = (peers.store.reader.read_evidence(View(0), evidence_count)).unwrap();
         assert_eq!(expected.len(), evidence_count);
@@ -290,6 +321,99 @@ fn history_that_only_one_peer_sends_is_neither_stored_nor_taken_for_pruned() {
         peers.serve_fetcher(&mut fetcher, 120, &filter).unwrap();
         assert_eq!(count_absent_entries(&script, &reader, 45), absent_count);
         assert!(reader.is_history_incomplete());
+        assert_eq!(reader.read_outcomes(39..40).unwrap(), None);
+        // The silent peer may be the second witness.
+        assert!(reader.is_refilling() && !reader.has_lost_outcomes(39..40));
+    }
+}
+
+#[test]
+fn history_that_no_peer_holds_is_missing_but_not_awaited() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    let mut fetcher = create_history_fetcher(&peers, &reader);
+    let omit_history = |_, mut response| {
+        if let StateResponse::Chunks { list, .. } = &mut response {
+            list.chunks.clear();
+            list.max_omitted_height = 40;
+            return Some(response);
+        }
+        deny_history(response)
+    };
+    (peers.serve_fetcher(&mut fetcher, 30, &omit_history)).unwrap();
+    assert!(reader.lacks_history() && !reader.is_refilling());
+    assert!(reader.has_lost_outcomes(40..42) && !reader.has_lost_outcomes(41..47));
+    assert_eq!(reader.get_coverage().get_first_complete_height(), 41);
+}
+
+/// Each file that holds history is damaged or deleted on a node whose peers have pruned block 1.
+#[test]
+fn every_loss_of_history_is_reported_until_the_peers_have_replaced_it() {
+    let script = Script::generate_undated(60, 24);
+    let create_disk = || {
+        let disk = SimulatedDisk::default();
+        script.write_certified_blocks(&disk, 60);
+        let mut store = script.open_store(&disk).unwrap();
+        prune_store(&store.reader, 4);
+        store.executor.write_checkpoint().unwrap();
+        disk
+    };
+    let mut names = list_files(&create_disk(), "");
+    names.retain(|name| name.starts_with("history-") || name.starts_with("outcomes-"));
+    assert!(names.len() > 1, "{names:?}");
+    let mut peers = Peers::start(&script, 60);
+    prune_store(&peers.store.reader, 5);
+    for (name, is_deleted) in names.iter().flat_map(|name| [(name, false), (name, true)]) {
+        let disk = create_disk();
+        match is_deleted {
+            true => disk.remove_file(name).unwrap(),
+            false => flip_bit(&disk, name, read_file(&disk, name).len() / 2),
+        }
+        let store = script.open_store(&disk).unwrap();
+        let reader = store.reader.clone();
+        reader.set_oldest_peer_height(Some(peers.store.reader.get_first_height()));
+        let retention = Retention::Prune {
+            local_segment_count: 60,
+        };
+        let mut maintenance = Maintenance::new(reader.clone(), retention).unwrap();
+        let mut fetcher = create_history_fetcher(&peers, &reader);
+        while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+        assert!(reader.lacks_history() && reader.is_refilling(), "{name}");
+        (peers.serve_fetcher(&mut fetcher, 100, &pass_response)).unwrap();
+        while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+        assert!(!reader.lacks_history(), "{name}");
+        check_history(&peers, &reader, 60);
+        script.verify_disk(&disk).unwrap();
+    }
+}
+
+/// The peers' checkpoint is at their last block, whose certificate a power loss has taken.
+#[test]
+fn offer_without_replies_needs_the_same_header_from_f_plus_1_peers() {
+    let script = create_script();
+    let forge_header = |mut response| {
+        if let StateResponse::Header(header) = &mut response {
+            header.outcome_root = Digest::default();
+        }
+        Some(response)
+    };
+    for (forger_count, has_confirmed_keys, is_expected) in
+        [(1, true, true), (2, true, false), (0, false, false)]
+    {
+        let (mut peers, disk) = (Peers::start(&script, 39), SimulatedDisk::default());
+        script.advance_store(&mut peers.store, 40);
+        peers.store.executor.write_checkpoint().unwrap();
+        assert!(peers.store.reader.read_certificate(40).unwrap().is_none());
+        peers.report.confirmed_keys.take_if(|_| !has_confirmed_keys);
+        let filter = |peer: NodeId, response| match peer.index() < forger_count {
+            true => forge_header(response),
+            false => Some(response),
+        };
+        assert_eq!(peers.fetch_snapshot(&disk, &filter).unwrap(), is_expected);
+        if is_expected {
+            check_installation(&script, &disk, 40);
+        }
     }
 }
 
@@ -313,4 +437,71 @@ fn pruning_node_that_has_lost_its_checkpoint_fetches_a_snapshot_once_no_peer_has
     }
     drop((reader, fetcher));
     check_installation(&script, &disk, 40);
+}
+
+/// A larger response would take the budget for seconds, and every other fetch would time out meanwhile.
+#[test]
+fn peers_with_a_low_budget_supply_the_history_in_small_responses() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    peers.server.set_max_cost_bytes(1);
+    let mut fetcher = create_history_fetcher(&peers, &reader);
+    let check_size = |_, response| {
+        assert!(!matches!(&response, StateResponse::Chunks { list, .. } if list.chunks.len() > 1));
+        Some(response)
+    };
+    (peers.serve_fetcher(&mut fetcher, 60, &check_size)).unwrap();
+    check_history(&peers, &reader, 45);
+}
+
+/// A known issue: the word of f+1 peers may include a stolen key, and the node would sign it again after the
+/// revocation (T2).
+#[test]
+#[should_panic(expected = "the node cannot renew a receipt of a block that it holds")]
+fn node_regains_the_headers_of_its_older_blocks_after_all_peers_have_pruned_block_1() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    let mut fetcher = create_history_fetcher(&peers, &reader);
+    (peers.serve_fetcher(&mut fetcher, 600, &pass_response)).unwrap();
+    check_history(&peers, &reader, 45);
+    assert!(peers.store.reader.read_header(39).unwrap().is_some());
+    assert!(
+        reader.read_header(39).unwrap().is_some(),
+        "the node cannot renew a receipt of a block that it holds"
+    );
+}
+
+/// A known issue: an absent chunk has no height, so the node cannot tell it from a pruned one.
+#[test]
+#[should_panic(expected = "a lost entry is refused as pruned")]
+fn lost_entries_of_retained_blocks_are_not_refused_as_pruned() {
+    let script = Script::generate_undated(60, 24);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    for ((bank, currency), entries) in &script.model.entries {
+        for entry in entries.iter().filter(|entry| entry.height == 40) {
+            let is_pruned = reader
+                .is_page_pruned(*bank, *currency, entry.sequence)
+                .unwrap();
+            assert!(!is_pruned, "a lost entry is refused as pruned");
+        }
+    }
+}
+
+/// More than f nodes may be restored at once in this way, so no peer may have them.
+#[test]
+fn restore_with_the_previous_directory_keeps_the_outcomes_of_a_pruned_log() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 60);
+    let reader = script.open_store(&disk).unwrap().reader;
+    prune_store(&reader, 3);
+    let heights = reader.get_first_height()..61;
+    let expected = reader.read_outcomes(heights.clone()).unwrap();
+    drop(reader);
+    let backup = copy_disk(&script, &disk, BackupScope::Full);
+    let restored = restore_with_votes(&script, &backup, &disk).unwrap();
+    let reader = script.open_store(&restored).unwrap().reader;
+    assert!(expected.is_some() && reader.read_outcomes(heights).unwrap() == expected);
 }
