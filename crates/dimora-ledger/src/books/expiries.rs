@@ -6,13 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dimora_types::{BankId, Timestamp, TransferKey};
-use smallvec::SmallVec;
 
 use super::stored_pending::PendingTransfer;
 use crate::timeline::SegmentId;
 
 /// Pending transfers whose expiries get the same correction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct ExpiryGroup {
     segment: SegmentId,
     has_signed_expiry: bool,
@@ -24,7 +23,10 @@ type Expiry = (Timestamp, u64, u64);
 #[derive(Clone, Debug, Default)]
 struct PayerExpiries {
     /// The uncorrected expiries. A group that has become empty stays until the bound is raised.
-    groups: SmallVec<[(ExpiryGroup, BTreeSet<Expiry>); 1]>,
+    /// A forged snapshot can have a group per transfer, so no insertion or removal may scan them (T4).
+    groups: BTreeMap<ExpiryGroup, BTreeSet<Expiry>>,
+    /// The transfers in `groups`.
+    count: usize,
     /// The payer's element of [`Expiries::bounds`].
     bound: Option<Timestamp>,
 }
@@ -49,8 +51,7 @@ fn describe_expiry(pending: &PendingTransfer) -> (ExpiryGroup, Expiry) {
 
 impl Expiries {
     pub fn count_for_payer(&self, payer: BankId) -> usize {
-        let groups = (self.payers.get(payer.0 as usize)).map_or(&[][..], |it| &it.groups);
-        groups.iter().map(|(_, expiries)| expiries.len()).sum()
+        (self.payers.get(payer.0 as usize)).map_or(0, |it| it.count)
     }
 
     /// `payer` must be registered.
@@ -60,11 +61,13 @@ impl Expiries {
         }
         let (group, expiry) = describe_expiry(pending);
         let time = self.compute_expiry(pending);
-        let PayerExpiries { groups, bound } = &mut self.payers[payer.0 as usize];
-        match groups.iter_mut().find(|it| it.0 == group) {
-            Some((_, expiries)) => _ = expiries.insert(expiry),
-            None => groups.push((group, BTreeSet::from([expiry]))),
-        }
+        let PayerExpiries {
+            groups,
+            count,
+            bound,
+        } = &mut self.payers[payer.0 as usize];
+        groups.entry(group).or_default().insert(expiry);
+        *count += 1;
         if bound.is_none_or(|bound| time < bound) {
             self.set_bound(payer, Some(time));
         }
@@ -72,9 +75,9 @@ impl Expiries {
 
     pub fn remove(&mut self, payer: BankId, pending: &PendingTransfer) {
         let (group, expiry) = describe_expiry(pending);
-        let mut groups = self.payers[payer.0 as usize].groups.iter_mut();
-        let (_, expiries) = (groups.find(|it| it.0 == group)).expect("the transfer was inserted");
-        expiries.remove(&expiry);
+        let PayerExpiries { groups, count, .. } = &mut self.payers[payer.0 as usize];
+        (groups.get_mut(&group).expect("the transfer was inserted")).remove(&expiry);
+        *count -= 1;
     }
 
     /// Returns the oldest transfer of each payer that has expired at `time`, oldest first.
@@ -115,7 +118,7 @@ impl Expiries {
 
     /// Makes the bound of `payer` exact. Returns the expiry and the key of its first transfer.
     fn update_bound(&mut self, payer: BankId) -> Option<(Timestamp, TransferKey)> {
-        (self.payers[payer.0 as usize].groups).retain(|(_, expiries)| !expiries.is_empty());
+        (self.payers[payer.0 as usize].groups).retain(|_, expiries| !expiries.is_empty());
         let groups = self.payers[payer.0 as usize].groups.iter();
         let firsts = groups.filter_map(|(group, expiries)| {
             let &(time, high, low) = expiries.first()?;
