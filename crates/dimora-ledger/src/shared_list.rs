@@ -42,6 +42,12 @@ impl<T: Clone> SharedList<T> {
         self.length += 1;
     }
 
+    /// Returns the previous element at `index`, which must exist.
+    pub fn replace(&mut self, index: usize, element: T) -> T {
+        let chunk = Arc::make_mut(&mut self.chunks[index / CHUNK_LENGTH]);
+        std::mem::replace(&mut chunk[index % CHUNK_LENGTH], element)
+    }
+
     /// Removes the element at `index`, which must exist. The last element takes its index.
     pub fn swap_remove(&mut self, index: usize) -> T {
         self.length -= 1;
@@ -53,8 +59,7 @@ impl<T: Clone> SharedList<T> {
         if index == self.length {
             return last;
         }
-        let chunk = Arc::make_mut(&mut self.chunks[index / CHUNK_LENGTH]);
-        std::mem::replace(&mut chunk[index % CHUNK_LENGTH], last)
+        self.replace(index, last)
     }
 }
 

@@ -49,6 +49,11 @@ fn describe_expiry(pending: &PendingTransfer) -> (ExpiryGroup, Expiry) {
     (group, (pending.expires_at, (id >> 64) as u64, id as u64))
 }
 
+fn build_key(payer: BankId, &(_, high, low): &Expiry) -> TransferKey {
+    let id = (u128::from(high) << 64 | u128::from(low)).into();
+    TransferKey { payer, id }
+}
+
 impl Expiries {
     pub fn count_for_payer(&self, payer: BankId) -> usize {
         (self.payers.get(payer.0 as usize)).map_or(0, |it| it.count)
@@ -90,6 +95,19 @@ impl Expiries {
         expired.into_iter().map(|(_, key)| key).collect()
     }
 
+    /// Returns all transfers that have expired at `time`, in an order that is no part of the state.
+    pub fn list_all_expired(&self, time: Timestamp) -> Vec<TransferKey> {
+        let mut keys = Vec::new();
+        for &(_, payer) in self.bounds.iter().take_while(|(bound, _)| *bound <= time) {
+            for (group, expiries) in &self.payers[payer.0 as usize].groups {
+                let expired =
+                    (expiries.iter()).take_while(|it| self.correct_expiry(*group, it.0) <= time);
+                keys.extend(expired.map(|expiry| build_key(payer, expiry)));
+            }
+        }
+        keys
+    }
+
     /// Returns the current ledger time at which `pending` expires.
     pub fn compute_expiry(&self, pending: &PendingTransfer) -> Timestamp {
         self.correct_expiry(describe_expiry(pending).0, pending.expires_at)
@@ -121,9 +139,11 @@ impl Expiries {
         (self.payers[payer.0 as usize].groups).retain(|_, expiries| !expiries.is_empty());
         let groups = self.payers[payer.0 as usize].groups.iter();
         let firsts = groups.filter_map(|(group, expiries)| {
-            let &(time, high, low) = expiries.first()?;
-            let id = (u128::from(high) << 64 | u128::from(low)).into();
-            Some((self.correct_expiry(*group, time), TransferKey { payer, id }))
+            let expiry = expiries.first()?;
+            Some((
+                self.correct_expiry(*group, expiry.0),
+                build_key(payer, expiry),
+            ))
         });
         let first = firsts.min();
         self.set_bound(payer, first.map(|(time, _)| time));

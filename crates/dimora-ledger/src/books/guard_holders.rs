@@ -16,45 +16,67 @@ const TABLE_COUNT: usize = 256;
 /// The payer, and a guard's key and value.
 type HeldGuard = (BankId, [u8; 16], [u8; 8]);
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct HolderCounts {
+    pub reserved_count: u32,
+    /// Those that await their release, and whose guard outlasts a rejection.
+    pub expired_count: u32,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct GuardHolders {
     /// By the first byte of the guard's key. It is empty until the first insertion.
-    tables: Vec<HashMap<HeldGuard, u32>>,
+    tables: Vec<HashMap<HeldGuard, HolderCounts>>,
 }
 
 impl GuardHolders {
-    /// Returns the number of reservations that hold the key and the value of `guard`.
-    pub fn get_count(&self, payer: BankId, guard: &Guard) -> u32 {
+    /// Counts the transfers that hold the key and the value of `guard`.
+    pub fn get_counts(&self, payer: BankId, guard: &Guard) -> HolderCounts {
         let table = self.tables.get(usize::from(guard.key[0]));
-        let count = table.and_then(|table| table.get(&(payer, guard.key, guard.value)));
-        count.copied().unwrap_or(0)
+        let counts = table.and_then(|table| table.get(&(payer, guard.key, guard.value)));
+        counts.copied().unwrap_or_default()
     }
 
+    #[inline]
     pub(super) fn insert(&mut self, payer: BankId, pending: &PendingTransfer) {
-        for guard in list_held_guards(pending) {
-            *self.get_entry(payer, guard).or_default() += 1;
-        }
+        self.update_counts(payer, pending, |count| *count += 1);
     }
 
     /// `pending` must have been inserted.
+    #[inline]
     pub(super) fn remove(&mut self, payer: BankId, pending: &PendingTransfer) {
-        for guard in list_held_guards(pending) {
-            if let Entry::Occupied(mut entry) = self.get_entry(payer, guard) {
-                *entry.get_mut() -= 1;
-                if *entry.get() == 0 {
-                    entry.remove();
-                }
+        self.update_counts(payer, pending, |count| *count -= 1);
+    }
+
+    #[inline]
+    fn update_counts(
+        &mut self,
+        payer: BankId,
+        pending: &PendingTransfer,
+        update: impl Fn(&mut u32),
+    ) {
+        for guard in pending.transfer.repeat_checks.list_guards() {
+            let is_held = match guard.mode {
+                GuardMode::AnyOutcome => true,
+                GuardMode::OnSuccess => !pending.awaits_release(),
+                GuardMode::CheckOnly => false,
+            };
+            if !is_held {
+                continue;
+            }
+            self.tables.resize_with(TABLE_COUNT, HashMap::new);
+            let table = &mut self.tables[usize::from(guard.key[0])];
+            let mut entry = match table.entry((payer, guard.key, guard.value)) {
+                Entry::Occupied(entry) => entry,
+                vacant => vacant.insert_entry(HolderCounts::default()),
+            };
+            update(match pending.awaits_release() {
+                true => &mut entry.get_mut().expired_count,
+                false => &mut entry.get_mut().reserved_count,
+            });
+            if *entry.get() == HolderCounts::default() {
+                entry.remove();
             }
         }
     }
-
-    fn get_entry(&mut self, payer: BankId, guard: &Guard) -> Entry<'_, HeldGuard, u32> {
-        self.tables.resize_with(TABLE_COUNT, HashMap::new);
-        self.tables[usize::from(guard.key[0])].entry((payer, guard.key, guard.value))
-    }
-}
-
-fn list_held_guards(pending: &PendingTransfer) -> impl Iterator<Item = &Guard> {
-    (pending.transfer.repeat_checks.list_guards())
-        .filter(|guard| guard.mode != GuardMode::CheckOnly)
 }

@@ -21,7 +21,7 @@ impl PendingUsage {
     pub fn new(set: &PendingSet, payer: BankId) -> Self {
         Self {
             own_count: set.count_for_payer(payer),
-            total_count: set.len(),
+            total_count: set.len() - set.unreleased_count(),
             excess_count: set.excess_count(),
         }
     }

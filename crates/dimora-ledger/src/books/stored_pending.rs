@@ -13,7 +13,10 @@ use crate::timeline::SegmentId;
 
 const ENCODED: &str = "`StoredPending::new` has encoded the transfer";
 
-/// A two-phase transfer whose amount is reserved.
+/// The segment of a transfer that has expired, and waits for its release. No timeline reaches it.
+pub(super) const EXPIRED_SEGMENT: SegmentId = SegmentId::MAX;
+
+/// A two-phase transfer whose amount is reserved, unless it [`Self::awaits_release`].
 #[derive(Clone, Debug)]
 pub(crate) struct PendingTransfer {
     /// Its details have no ciphertext, which stays in the log.
@@ -142,6 +145,12 @@ impl BorshDeserialize for PendingTransfer {
 }
 
 impl PendingTransfer {
+    /// Returns true if it has expired for good and holds no cover, but has no `release` entries yet.
+    #[inline]
+    pub fn awaits_release(&self) -> bool {
+        self.segment == EXPIRED_SEGMENT
+    }
+
     /// Reads the fields that follow `transfer`.
     #[inline(always)]
     fn read_rest(transfer: Transfer, reader: &mut impl io::Read) -> io::Result<Self> {

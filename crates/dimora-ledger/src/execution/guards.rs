@@ -12,12 +12,13 @@
 use std::collections::BTreeMap;
 
 use dimora_types::{
-    Amount, BankId, ConflictReason, Fingerprint, Guard, GuardMode, Height, Timestamp, Transfer,
-    TransferKey, TransferRecord, TransferResult, TransferStatus, UnknownReason,
+    Amount, BankId, ConflictReason, Fingerprint, Guard, GuardMode, Height, RejectReason, Timestamp,
+    Transfer, TransferKey, TransferRecord, TransferResult, TransferStatus, UnknownReason,
 };
 
 use super::Execution;
 use super::repeat_checks::rank_status;
+use crate::books::HolderCounts;
 use crate::ledger::Ledger;
 use crate::permanent::FOR_EVER;
 use crate::store::{LedgerStore, build_internal_record};
@@ -40,11 +41,11 @@ impl Ledger {
         payer: BankId,
         guard: &Guard,
         stored: &TransferRecord,
-    ) -> u32 {
+    ) -> HolderCounts {
         let Fingerprint::Short(value) = stored.details.fingerprint else {
-            return 0;
+            return HolderCounts::default();
         };
-        (self.books.pending.guard_holders()).get_count(payer, &Guard { value, ..*guard })
+        (self.books.pending.guard_holders()).get_counts(payer, &Guard { value, ..*guard })
     }
 }
 
@@ -120,7 +121,8 @@ impl<S: LedgerStore> Execution<'_, S> {
             {
                 released.details.amount.0 = match self.ledger.rules().counts_guard_holders {
                     true => (self.ledger.books.pending.guard_holders())
-                        .get_count(payer, guard)
+                        .get_counts(payer, guard)
+                        .reserved_count
                         .into(),
                     false => released.details.amount.0.saturating_sub(1),
                 };
@@ -156,8 +158,8 @@ impl<S: LedgerStore> Execution<'_, S> {
         })
     }
 
-    /// Returns `stored`, which has the key of `guard`, unless it is pending and no reservation holds it.
-    /// `own_count` reservations that hold `guard` do not count.
+    /// Returns `stored`, which has the key of `guard`. If it is pending and no reservation holds it, it has
+    /// expired or is void. `own_count` reservations that hold `guard` do not count.
     fn apply_holders(
         &self,
         payer: BankId,
@@ -165,16 +167,15 @@ impl<S: LedgerStore> Execution<'_, S> {
         stored: Option<TransferRecord>,
         own_count: u32,
     ) -> Option<TransferRecord> {
-        stored.filter(|stored| {
-            let own_count = if has_value(stored, guard) {
-                own_count
-            } else {
-                0
-            };
-            stored.status != TransferStatus::Pending
-                || !self.ledger.rules().counts_guard_holders
-                || self.ledger.count_guard_holders(payer, guard, stored) > own_count
-        })
+        let mut stored = stored?;
+        if stored.status == TransferStatus::Pending && self.ledger.rules().counts_guard_holders {
+            let counts = self.ledger.count_guard_holders(payer, guard, &stored);
+            if counts.reserved_count <= own_count * u32::from(has_value(&stored, guard)) {
+                stored.status = TransferStatus::Rejected(RejectReason::Expired);
+                return (counts.expired_count > 0).then_some(stored);
+            }
+        }
+        Some(stored)
     }
 
     /// `stored_until` is the `retain_until` of the record that `guard` replaces.

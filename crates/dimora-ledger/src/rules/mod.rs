@@ -66,6 +66,8 @@ pub(crate) struct Rules {
     /// The start of an era keeps the rejections of early commands, executes the records of lost eras from
     /// the cluster file, and records a redacted batch as repeated in part.
     pub keeps_commands_across_eras: bool,
+    /// A reservation holds no cover from its expiry on, even if its release follows in a later block.
+    pub frees_expired_cover: bool,
 }
 
 const CURRENT: Rules = Rules {
@@ -90,6 +92,7 @@ const CURRENT: Rules = Rules {
     keeps_guard_retention: true,
     counts_guard_holders: true,
     keeps_commands_across_eras: true,
+    frees_expired_cover: true,
 };
 
 impl Rules {

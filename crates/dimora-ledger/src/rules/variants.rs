@@ -177,7 +177,10 @@ impl Ledger {
                 transfer.repeat_checks.list_guards().try_for_each(|guard| {
                     check_guard(store, &id_log, derive_guard_key(payer, guard), &|record| {
                         record.status == TransferStatus::Pending
-                            && self.count_guard_holders(payer, guard, record) == 0
+                            && self
+                                .count_guard_holders(payer, guard, record)
+                                .reserved_count
+                                == 0
                     })
                 })
             })?;

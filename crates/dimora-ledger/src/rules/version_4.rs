@@ -6,5 +6,6 @@ pub(super) const RULES: Rules = Rules {
     keeps_guard_retention: false,
     counts_guard_holders: false,
     keeps_commands_across_eras: false,
+    frees_expired_cover: false,
     ..CURRENT
 };

@@ -28,7 +28,9 @@ impl PartitionDigests {
             PendingChange::SwapRemove(index) => {
                 (self.pending_digests).remove(&self.pending_keys.swap_remove(*index));
             }
-            PendingChange::Clear => unreachable!("only the upgrades clear the list"),
+            PendingChange::Replace(..) | PendingChange::Clear => {
+                unreachable!("only the upgrades and later rules make this change")
+            }
         }
     }
 

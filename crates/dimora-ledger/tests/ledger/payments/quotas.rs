@@ -43,6 +43,13 @@ fn build_short_reservation(fixture: &Fixture, payee: u32) -> Transfer {
     }
 }
 
+fn count_releases(fixture: &Fixture, bank: u32) -> usize {
+    let entries = fixture.get_entries(bank).iter();
+    entries
+        .filter(|entry| entry.kind == EntryKind::Release)
+        .count()
+}
+
 /// Bank 1 has `count` reservations for bank 2, and bank 3 has one that expires just after them.
 fn reserve_many(count: usize) -> Fixture {
     let mut fixture = Fixture::new();
@@ -68,13 +75,11 @@ fn a_block_expires_a_bounded_number_and_payers_take_turns() {
     let count = 3 * MAX_BLOCK_EXPIRY_COUNT;
     let mut fixture = reserve_many(count);
     fixture.execute_block(Vec::new());
-    assert_eq!(fixture.get_account(3).reserved, Amount::ZERO);
-    assert_eq!(
-        fixture.get_account(1).reserved.0 as usize,
-        count - MAX_BLOCK_EXPIRY_COUNT + 1
-    );
+    assert_eq!(count_releases(&fixture, 3), 1);
+    assert_eq!(count_releases(&fixture, 1), MAX_BLOCK_EXPIRY_COUNT - 1);
     fixture.restart();
     fixture.run_for(SECOND * 20);
+    assert_eq!(count_releases(&fixture, 1), count);
     assert_eq!(fixture.get_account(1).reserved, Amount::ZERO);
 }
 
@@ -87,9 +92,118 @@ fn a_block_expires_fewer_reservations_if_they_have_guards() {
     fixture.advance_time(SECOND);
     fixture.execute_block(Vec::new());
     let expired_count = MAX_BLOCK_EXPIRY_COUNT.div_ceil(1 + dimora_ledger::EXPIRY_LOOKUP_WEIGHT);
+    assert_eq!(count_releases(&fixture, 1), expired_count);
+}
+
+/// Bank 1 has reserved its whole balance in 1,000 parts, each with a guard of its own in `mode`.
+fn reserve_balance(mode: GuardMode, rule_version: RuleVersion) -> (Fixture, Vec<Transfer>) {
+    let mut fixture = Fixture::new();
+    fixture.cluster.rule_version = rule_version;
+    let build_reservation = |id: u128| {
+        let mut reservation = build_short_reservation(&fixture, 2);
+        reservation.id = id.into();
+        reservation.repeat_checks.guards[0] = Some(Guard::new(&id, "first", mode));
+        reservation
+    };
+    let reservations: Vec<_> = (0..1000).map(build_reservation).collect();
     assert_eq!(
-        fixture.get_account(1).reserved.0 as usize,
-        1000 - expired_count
+        extract_statuses(&fixture.send_transfers(1, &reservations)),
+        [Pending; 1000]
+    );
+    (fixture, reservations)
+}
+
+#[test]
+fn an_expired_reservation_holds_no_cover_before_its_release() {
+    for (rule_version, expected) in [
+        (RuleVersion::V4, Rejected(InsufficientFunds)),
+        (RuleVersion::V5, Settled),
+    ] {
+        let (mut fixture, _) = reserve_balance(GuardMode::OnSuccess, rule_version);
+        fixture.advance_time(SECOND);
+        let payment = fixture.build_transfer(5000, 3, 1000);
+        assert_eq!(fixture.send_transfer(1, &payment).status, expected);
+        assert!(count_releases(&fixture, 1) < 500);
+        fixture.restart();
+        fixture.run_for(SECOND * 60);
+        assert_eq!(count_releases(&fixture, 1), 1000);
+        assert_eq!(fixture.get_account(1).reserved, Amount::ZERO);
+    }
+}
+
+#[test]
+fn the_backlog_of_rule_version_4_holds_no_cover_after_the_upgrade() {
+    let (mut fixture, _) = reserve_balance(GuardMode::OnSuccess, RuleVersion::V4);
+    fixture.advance_time(SECOND);
+    fixture.execute_block(Vec::new());
+    fixture.cluster.rule_version = RuleVersion::V5;
+    let withdrawal = AdminAction::Withdraw {
+        bank: BankId(1),
+        amount: build_euros(1000),
+    };
+    fixture.execute_action(withdrawal).unwrap();
+    assert!(count_releases(&fixture, 1) < 1000);
+}
+
+#[test]
+fn an_expired_reservation_holds_no_guard_before_its_release() {
+    let conflict = CheckConflict(ConflictReason::SimilarId, FirstStatus::Rejected(Expired));
+    let paid = CheckConflict(ConflictReason::SimilarId, FirstStatus::Settled);
+    for (mode, statuses) in [
+        (GuardMode::OnSuccess, [Settled, paid]),
+        (GuardMode::AnyOutcome, [conflict; 2]),
+    ] {
+        let (mut fixture, _) = reserve_balance(mode, RuleVersion::CURRENT);
+        fixture.advance_time(SECOND);
+        // The second payment follows the release, which must not void the guard of the first.
+        for (id, expected) in [5000, 5001].into_iter().zip(statuses) {
+            let mut payment = fixture.build_transfer(id, 2, 1);
+            payment.repeat_checks.guards[0] = Some(Guard::new(&999_u128, &id, mode));
+            assert_eq!(
+                fixture.send_transfer(1, &payment).status,
+                expected,
+                "{mode:?}"
+            );
+            fixture.restart();
+            fixture.run_for(SECOND * 60);
+        }
+    }
+}
+
+#[test]
+fn a_reservation_that_has_freed_its_cover_cannot_settle_when_time_falls() {
+    let (mut fixture, reservations) = reserve_balance(GuardMode::OnSuccess, RuleVersion::CURRENT);
+    let true_time = fixture.time;
+    fixture.advance_time(SECOND * 3600);
+    let payment = fixture.build_transfer(5000, 3, 1000);
+    assert_eq!(fixture.send_transfer(1, &payment).status, Settled);
+    fixture.restart();
+    fixture.time = true_time;
+    let key = TransferKey {
+        payer: BankId(1),
+        id: reservations[999].id,
+    };
+    let outcome = fixture.execute_operation(2, fixture.build_resolution(key, Decision::Accept));
+    assert_eq!(fixture.ledger.time(), true_time);
+    assert_eq!(extract_results(outcome)[0].status, Rejected(Expired));
+}
+
+#[test]
+fn new_reservations_release_a_large_backlog_at_their_own_rate() {
+    let mut fixture = reserve_many(MAX_UNRELEASED_COUNT + 3 * MAX_REQUEST_TRANSFER_COUNT);
+    fixture.execute_block(Vec::new());
+    let (earlier_count, reservation) = (
+        fixture.ledger.count_pending_transfers(),
+        build_short_reservation(&fixture, 3),
+    );
+    assert_eq!(
+        send_copies(&mut fixture, 1, 100_000..108_000, &reservation),
+        Pending
+    );
+    assert_eq!(fixture.get_account(1).reserved, Amount(8000));
+    assert_eq!(
+        fixture.ledger.count_pending_transfers(),
+        earlier_count - MAX_BLOCK_EXPIRY_COUNT
     );
 }
 
