@@ -64,6 +64,9 @@ impl Ledger {
         if self.has_version_4_rules() {
             bytes.extend(self.version_4.encode_digests());
         }
+        if self.version >= RuleVersion::V5 {
+            bytes.extend(encode(&self.id_log.describe_regular_times()));
+        }
         bytes
     }
 }

@@ -71,9 +71,13 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     /// Moves retained records out of the overdue generations. It changes no lookup's result.
-    pub(super) fn compact_id_log(&mut self) -> Result<(), S::Error> {
+    pub(super) fn compact_id_log(
+        &mut self,
+        written_page_count: Option<u64>,
+    ) -> Result<(), S::Error> {
         let horizon = self.ledger.compute_record_horizon();
-        let mut compaction = Compaction::new(horizon, self.ledger.cluster.id_window());
+        let mut compaction =
+            Compaction::new(horizon, self.ledger.cluster.id_window(), written_page_count);
         while let Some((page_number, records)) =
             compaction.read_next_page(&self.ledger.id_log, self.store)?
         {
@@ -92,7 +96,10 @@ impl<S: LedgerStore> Execution<'_, S> {
     #[inline(always)]
     pub(super) fn put_record(&mut self, key: TransferKey, record: TransferRecord) {
         let time = self.ledger.time();
-        let location = self.ledger.id_log.append_record(&key, &record, time);
+        let location = self
+            .ledger
+            .id_log
+            .append_record(&key, &record, time, self.regular_limit);
         self.store.put_record(key, record, location);
     }
 

@@ -68,6 +68,8 @@ pub(crate) struct Rules {
     pub keeps_commands_across_eras: bool,
     /// A reservation holds no cover from its expiry on, even if its release follows in a later block.
     pub frees_expired_cover: bool,
+    /// The id log is compacted after the requests, in proportion to their records.
+    pub paces_compaction: bool,
 }
 
 const CURRENT: Rules = Rules {
@@ -93,6 +95,7 @@ const CURRENT: Rules = Rules {
     counts_guard_holders: true,
     keeps_commands_across_eras: true,
     frees_expired_cover: true,
+    paces_compaction: true,
 };
 
 impl Rules {
@@ -125,6 +128,9 @@ impl Ledger {
         }
         if ended_versions.contains(&RuleVersion::V3) {
             self.upgrade_from_version_3();
+        }
+        if ended_versions.contains(&RuleVersion::V4) {
+            self.id_log.estimate_regular_times(self.cluster.id_window());
         }
         self.version = self.version.max(version);
     }

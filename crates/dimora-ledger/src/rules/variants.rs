@@ -160,7 +160,7 @@ impl Ledger {
                 }
                 Ok(())
             };
-        let mut compaction = Compaction::new(horizon, id_window);
+        let mut compaction = Compaction::new(horizon, id_window, None);
         while let Some((page_number, records)) = compaction.read_next_page(&id_log, store)? {
             for (key, _) in records.into_iter().filter(|(key, _)| key.payer == NO_BANK) {
                 check_guard(store, &id_log, key, &|record| {

@@ -7,5 +7,6 @@ pub(super) const RULES: Rules = Rules {
     counts_guard_holders: false,
     keeps_commands_across_eras: false,
     frees_expired_cover: false,
+    paces_compaction: false,
     ..CURRENT
 };

@@ -57,6 +57,10 @@ use crate::index::{KeyHasher, Run, RunSet};
 /// entry is reused, so that a bank cannot build a long cluster in the memtable.
 const MAX_VERSION_COUNT: usize = 8;
 
+/// Compaction keeps 2 MiB ahead of its reads in the page cache.
+const READ_AHEAD_PAGE_COUNT: u64 = 512;
+const READ_AHEAD_STEP: u64 = 128;
+
 pub(crate) struct IdIndex {
     hash_secret: u128,
     hasher: KeyHasher,
@@ -277,7 +281,13 @@ impl IdIndex {
         self.is_rebuilt
     }
 
+    /// Compaction reads the pages of a generation in order.
     pub fn read_page(&mut self, page_number: u64) -> Result<PageRecords> {
+        if page_number.is_multiple_of(READ_AHEAD_STEP)
+            && let Some(file) = PageFile::find_file(self.pages.files(), page_number)
+        {
+            file.prefetch_pages(page_number..page_number + READ_AHEAD_PAGE_COUNT);
+        }
         self.pages.read_page(page_number).cloned()
     }
 

@@ -270,8 +270,9 @@ impl PageFile {
         Ok(())
     }
 
-    pub(super) fn prefetch_page(&self, number: u64) {
-        (self.file).prefetch(self.get_offset(number)..self.get_offset(number + 1));
+    pub(super) fn prefetch_pages(&self, numbers: Range<u64>) {
+        let end_number = numbers.end.min(self.pages.end);
+        (self.file).prefetch(self.get_offset(numbers.start)..self.get_offset(end_number));
     }
 
     pub(super) fn report_damage(&self, number: u64) -> StorageError {

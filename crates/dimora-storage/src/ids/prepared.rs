@@ -191,7 +191,7 @@ impl ProbedKeys {
         let groups = candidates.chunk_by(|first, second| first.page_number == second.page_number);
         for number in groups.clone().map(|group| group[0].page_number) {
             if let Some(file) = PageFile::find_file(files, number) {
-                file.prefetch_page(number);
+                file.prefetch_pages(number..number + 1);
             }
         }
         for group in groups {
