@@ -14,8 +14,8 @@ const MAX_HANDSHAKE_COUNT: usize = 4096;
 const MAX_HTTP_COUNT: usize = 64;
 
 /// Storage and the runtimes keep a quarter of the descriptors within this range, but at least a
-/// twentieth and at most half. Each of the two id indexes holds up to 280, and a large log 400.
-const RESERVED_FILE_COUNTS: (usize, usize) = (512, 2048);
+/// twentieth. Each of the two id indexes holds up to 280, and a large log 400.
+const RESERVED_FILE_COUNTS: (usize, usize) = (768, 2048);
 
 /// Each peer has a control and a bulk connection in each direction.
 const PEER_SOCKET_COUNT: usize = 2;
@@ -23,8 +23,8 @@ const PEER_SOCKET_COUNT: usize = 2;
 /// With stripes, of which a second set can wait to replace those in use.
 const STRIPED_PEER_SOCKET_COUNT: usize = PEER_SOCKET_COUNT * 2 * STRIPE_COUNT;
 
-/// Links use stripes only if the limit is at least this many files per node.
-const MIN_STRIPED_FILE_COUNT: usize = 256;
+/// Links use stripes only if the reserve leaves at least this many files per node.
+const MIN_STRIPED_FILE_COUNT: usize = 128;
 
 /// Returns the soft limit on open files.
 pub fn get_open_file_limit() -> usize {
@@ -69,8 +69,8 @@ impl SocketBudget {
     fn divide(file_limit: usize, node_count: usize) -> Self {
         let file_limit = file_limit.clamp(get_min_file_limit(node_count), 1 << 20);
         let reserved_count = (file_limit / 4).clamp(RESERVED_FILE_COUNTS.0, RESERVED_FILE_COUNTS.1);
-        let reserved_count = reserved_count.clamp(file_limit / 20, file_limit / 2);
-        let permits_stripes = file_limit >= MIN_STRIPED_FILE_COUNT * node_count;
+        let reserved_count = reserved_count.max(file_limit / 20);
+        let permits_stripes = file_limit - reserved_count >= MIN_STRIPED_FILE_COUNT * node_count;
         let peer_count = count_peer_sockets(node_count, permits_stripes);
         let shared_count = file_limit - reserved_count - 2 * peer_count;
         let http_count = MAX_HTTP_COUNT.min(shared_count / 20);
@@ -93,7 +93,7 @@ fn count_peer_sockets(node_count: usize, permits_stripes: bool) -> usize {
 }
 
 fn get_min_file_limit(node_count: usize) -> usize {
-    128 + 8 * node_count
+    RESERVED_FILE_COUNTS.0 + 48 + 8 * node_count
 }
 
 #[cfg(test)]
@@ -107,7 +107,7 @@ mod tests {
                 let budget = SocketBudget::divide(file_limit, node_count);
                 let peer_count = count_peer_sockets(node_count, budget.permits_stripes);
                 let socket_count = budget.accepted_count + budget.http_count + 1 + peer_count;
-                let storage_count = (file_limit / 4).clamp(80, 1024);
+                let storage_count = (file_limit / 4).clamp(768, 1024);
                 assert!(socket_count + storage_count <= file_limit, "{budget:?}");
                 let served_count = budget.client_count + budget.handshake_count + peer_count;
                 assert!(served_count < budget.accepted_count, "{budget:?}");

@@ -10,6 +10,9 @@ use rustix::process::Signal;
 
 use crate::fixture::{Fixture, wait_until};
 
+/// The minimum for 4 nodes, of which the connections may take 80.
+const FILE_LIMIT: u32 = 848;
+
 pub struct Process(pub Child);
 
 impl Drop for Process {
@@ -32,16 +35,15 @@ fn build_node_command(cluster: &Fixture, file_limit: u32) -> Command {
 #[cfg(target_os = "linux")]
 #[test]
 fn connections_leave_a_node_the_files_that_its_storage_needs() {
-    const FILE_LIMIT: u32 = 160;
     let cluster = Fixture::start_cluster(4);
     cluster.signal_node(3, Signal::KILL);
     wait_until("node 3 is down", || {
         cluster.get_status()["voting_node_count"] == 3
     });
-    let output = build_node_command(&cluster, 100).output().unwrap();
+    let output = build_node_command(&cluster, 160).output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(
-        message.contains("open files is 100, and a node needs at least 160"),
+        message.contains("open files is 160, and a node needs at least 848"),
         "{message}"
     );
 
@@ -66,10 +68,7 @@ fn connections_leave_a_node_the_files_that_its_storage_needs() {
     let file_count = std::fs::read_dir(format!("/proc/{}/fd", node.0.id()))
         .unwrap()
         .count();
-    assert!(
-        file_count < FILE_LIMIT as usize / 2,
-        "{file_count} open files"
-    );
+    assert!(file_count < 80, "{file_count} open files");
     assert!(node.0.try_wait().unwrap().is_none());
 }
 
@@ -81,7 +80,7 @@ async fn idle_connections_of_some_banks_lock_nobody_out() {
         cluster.get_status()["voting_node_count"] == 3
     });
     let _node = Process(
-        build_node_command(&cluster, 160)
+        build_node_command(&cluster, FILE_LIMIT)
             .stderr(Stdio::null())
             .spawn()
             .unwrap(),
