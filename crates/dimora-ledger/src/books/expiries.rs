@@ -13,6 +13,8 @@ use crate::timeline::SegmentId;
 /// Pending transfers whose expiries get the same correction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct ExpiryGroup {
+    #[cfg(test)]
+    counter: tests::ComparisonCounter,
     segment: SegmentId,
     has_signed_expiry: bool,
 }
@@ -42,6 +44,8 @@ pub(super) struct Expiries {
 
 fn describe_expiry(pending: &PendingTransfer) -> (ExpiryGroup, Expiry) {
     let group = ExpiryGroup {
+        #[cfg(test)]
+        counter: tests::ComparisonCounter,
         segment: pending.segment,
         has_signed_expiry: pending.transfer.expires_at.is_some(),
     };
@@ -157,6 +161,86 @@ impl Expiries {
                 self.bounds.remove(&(time, payer));
             }
             self.bounds.extend(bound.map(|time| (time, payer)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::cmp::Ordering;
+
+    use dimora_types::{Amount, Currency, RuleVersion, Transfer, View};
+
+    use super::*;
+    use crate::Ledger;
+    use crate::testing::TestCluster;
+
+    /// The most that a joining node takes from one peer.
+    const MAX_SNAPSHOT_BYTES: usize = 64 << 20;
+
+    thread_local! {
+        static COMPARISON_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    /// Counts the comparisons of the groups that hold it.
+    #[derive(Clone, Copy, Debug, Eq)]
+    pub struct ComparisonCounter;
+
+    impl Ord for ComparisonCounter {
+        fn cmp(&self, _: &Self) -> Ordering {
+            COMPARISON_COUNT.set(COMPARISON_COUNT.get() + 1);
+            Ordering::Equal
+        }
+    }
+
+    impl PartialOrd for ComparisonCounter {
+        fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+
+    impl PartialEq for ComparisonCounter {
+        fn eq(&self, other: &Self) -> bool {
+            self.cmp(other).is_eq()
+        }
+    }
+
+    /// Returns a snapshot in which each of `count` reservations has a segment of its own.
+    fn forge_snapshot(cluster: &TestCluster, count: usize) -> Vec<u8> {
+        let mut ledger = Ledger::new(&cluster.file);
+        ledger.height = 1;
+        ledger.upgrade_rules(RuleVersion::V3, View(0));
+        for segment in 0..count as SegmentId {
+            let (id, time) = (u128::from(segment).into(), Timestamp(0));
+            let pending = PendingTransfer {
+                transfer: Transfer::new(id, BankId(2), Amount::ZERO, Currency::EUR, time),
+                reserved_at: time,
+                expires_at: time,
+                position: None,
+                segment,
+                record: None,
+            };
+            ledger.books.pending.insert(BankId(1), &pending);
+        }
+        ledger.encode_snapshot()
+    }
+
+    #[test]
+    fn decoding_a_forged_snapshot_takes_a_bounded_number_of_comparisons_per_reservation() {
+        let cluster = TestCluster::new(4, 2);
+        let entry_bytes = forge_snapshot(&cluster, 1).len() - forge_snapshot(&cluster, 0).len();
+        // A quadratic decoder fails at the first size, and would not finish the second.
+        for count in [4096, MAX_SNAPSHOT_BYTES / entry_bytes] {
+            let bytes = forge_snapshot(&cluster, count);
+            COMPARISON_COUNT.set(0);
+            let ledger = Ledger::decode_snapshot(&cluster.file, &bytes).unwrap();
+            assert_eq!(ledger.count_pending_transfers(), count);
+            let mean_count = COMPARISON_COUNT.get() / count;
+            assert!(
+                (1..=100).contains(&mean_count),
+                "{mean_count} comparisons for each of {count} reservations"
+            );
         }
     }
 }
