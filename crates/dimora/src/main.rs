@@ -25,6 +25,7 @@ mod signals;
 mod statement;
 mod status;
 mod table;
+mod token_thread;
 mod transfer;
 mod verify;
 mod verify_ledger;

@@ -180,7 +180,7 @@ impl ClientOptions {
         if let Some(key) = self.secret_key.get() {
             return Ok(key);
         }
-        let key = SigningKey::read(&self.key)?;
+        let key = SigningKey::read_with_timeout(&self.key, self.timeout)?;
         Ok(self.secret_key.get_or_init(|| key))
     }
 

@@ -2,7 +2,8 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
@@ -16,6 +17,7 @@ use dimora_types::{Digest, OperatorSignature, PublicKey, SecretKey, Signature};
 use serde::Deserialize;
 
 use crate::files::{get_parent_directory, read_key_file, read_text_file, warn_if_exposed};
+use crate::token_thread::TokenThread;
 
 /// Paths are relative to the file.
 #[derive(Deserialize)]
@@ -28,14 +30,14 @@ struct KeyLocation {
 }
 
 pub struct TokenSigner {
+    public_key: PublicKey,
+    thread: TokenThread<Option<Token>>,
+}
+
+struct Token {
     location: KeyLocation,
     module: Pkcs11,
     public_key: PublicKey,
-    state: Mutex<LoginState>,
-}
-
-#[derive(Default)]
-struct LoginState {
     /// With the private key. After an error it is `None`, and the next signature logs in again.
     session: Option<(Session, ObjectHandle)>,
     /// A token locks its PIN after a few failed logins, so this one is not tried again.
@@ -54,11 +56,17 @@ pub enum SigningKey {
 }
 
 impl SigningKey {
+    /// Waits for a token without a limit, since it may ask a person for approval.
     pub fn read(path: &Path) -> Result<Self> {
+        Self::read_with_timeout(path, Duration::MAX)
+    }
+
+    /// `timeout` limits the wait for each call to a token.
+    pub fn read_with_timeout(path: &Path, timeout: Duration) -> Result<Self> {
         if !is_token_key(path) {
             return read_key_file(path).map(Self::File);
         }
-        let signer = TokenSigner::open(path)
+        let signer = TokenSigner::open(path, timeout)
             .with_context(|| format!("cannot use the key {}", path.display()));
         Ok(Self::Token(Arc::new(signer?)))
     }
@@ -90,7 +98,9 @@ impl Signer for SigningKey {
     fn sign(&self, message: &[u8]) -> io::Result<Signature> {
         match self {
             Self::File(key) => Ok(key.sign_bytes(message)),
-            Self::Token(token) => token.sign_in_session(message).map_err(io::Error::other),
+            Self::Token(token) => token
+                .sign_on_thread(message.to_vec())
+                .map_err(io::Error::other),
         }
     }
 }
@@ -135,10 +145,13 @@ fn load_module(path: &Path) -> Result<(KeyLocation, Pkcs11)> {
         location.map_err(|it| io::Error::other(it.message().to_owned()))?;
     location.pin_file = get_parent_directory(path).join(&location.pin_file);
     let module = Pkcs11::new(get_parent_directory(path).join(&location.module))?;
+    initialize_module(&module)?;
+    Ok((location, module))
+}
+
+fn initialize_module(module: &Pkcs11) -> Result<()> {
     match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-        Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {
-            Ok((location, module))
-        }
+        Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => Ok(()),
         Err(error) => Err(error.into()),
     }
 }
@@ -217,6 +230,24 @@ impl KeyLocation {
 }
 
 impl TokenSigner {
+    fn open(path: &Path, timeout: Duration) -> Result<Self> {
+        let (thread, path) = (
+            TokenThread::<Option<Token>>::start(timeout)?,
+            path.to_owned(),
+        );
+        let public_key =
+            thread.run_call(move |token| Ok(token.insert(Token::open(&path)?).public_key))?;
+        Ok(Self { public_key, thread })
+    }
+
+    fn sign_on_thread(&self, message: Vec<u8>) -> Result<Signature> {
+        self.thread.run_call(move |token| {
+            (token.as_mut().expect("the first call has opened it")).sign_in_session(&message)
+        })
+    }
+}
+
+impl Token {
     fn open(path: &Path) -> Result<Self> {
         let (location, module) = load_module(path)?;
         let session = location.open_session(&module, false, &mut None)?;
@@ -225,38 +256,38 @@ impl TokenSigner {
             location.find_key(&session, ObjectClass::PUBLIC_KEY)?,
         )?;
         let key = location.find_key(&session, ObjectClass::PRIVATE_KEY)?;
-        let state = LoginState {
-            session: Some((session, key)),
-            rejected_pin: None,
-        };
         Ok(Self {
             location,
             module,
             public_key,
-            state: Mutex::new(state),
+            session: Some((session, key)),
+            rejected_pin: None,
         })
     }
 
-    fn sign_in_session(&self, message: &[u8]) -> Result<Signature> {
-        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
-        let (session, key) = match state.session.take() {
+    fn log_in_again(&mut self) -> Result<(Session, ObjectHandle)> {
+        // A module can list a token as lost until it is initialized again. It may be finalized already.
+        let _ = self.module.clone().finalize();
+        initialize_module(&self.module)?;
+        let session = (self.location).open_session(&self.module, false, &mut self.rejected_pin)?;
+        let public_key = self.location.find_key(&session, ObjectClass::PUBLIC_KEY)?;
+        ensure!(
+            read_public_key(&session, public_key)? == self.public_key,
+            "the label {:?} now has another key; restart to use it",
+            self.location.label
+        );
+        let key = self.location.find_key(&session, ObjectClass::PRIVATE_KEY)?;
+        Ok((session, key))
+    }
+
+    fn sign_in_session(&mut self, message: &[u8]) -> Result<Signature> {
+        let (session, key) = match self.session.take() {
             Some(open_session) => open_session,
-            None => {
-                let session =
-                    (self.location).open_session(&self.module, false, &mut state.rejected_pin)?;
-                let public_key = self.location.find_key(&session, ObjectClass::PUBLIC_KEY)?;
-                ensure!(
-                    read_public_key(&session, public_key)? == self.public_key,
-                    "the label {:?} now has another key; restart to use it",
-                    self.location.label
-                );
-                let key = self.location.find_key(&session, ObjectClass::PRIVATE_KEY)?;
-                (session, key)
-            }
+            None => self.log_in_again()?,
         };
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let signature = session.sign(&mechanism, key, message)?;
-        state.session = Some((session, key));
+        self.session = Some((session, key));
         Ok(Signature(signature[..].try_into()?))
     }
 }

@@ -34,11 +34,16 @@ impl Readiness {
         let keyring = keyring.clone();
         let task = tokio::spawn(async move {
             // An ordered read needs the signer, a current key and a quorum, as a payment does.
-            let answer = timeout(CHECK_TIMEOUT, keyring.verify_key()).await;
-            let result = answer.unwrap_or(Err(ClientError::Timeout {
-                timeout: CHECK_TIMEOUT,
-                failures: Default::default(),
-            }));
+            // A signer can block its task, so the timeout runs in another.
+            let mut check = tokio::spawn(async move { keyring.verify_key().await });
+            let result = match timeout(CHECK_TIMEOUT, &mut check).await {
+                Ok(result) => result.unwrap_or(Err(ClientError::Closed)),
+                Err(_) => Err(ClientError::Timeout {
+                    timeout: CHECK_TIMEOUT,
+                    failures: Default::default(),
+                }),
+            };
+            check.abort();
             let was_ready = last_check.as_ref().is_none_or(|(_, result)| result.is_ok());
             if let (true, Err(error)) = (was_ready, &result) {
                 tracing::warn!(%error, "the gateway is not ready");

@@ -68,7 +68,7 @@ impl WatchOptions {
             timeout: self.timeout,
             ..ClientConfig::default()
         };
-        let key = SigningKey::read(&self.key)?;
+        let key = SigningKey::read_with_timeout(&self.key, self.timeout)?;
         let mut watcher = Watcher {
             client: Client::new_auditor(self.cluster.create_context()?, key, config),
             cursor: self.cursor,

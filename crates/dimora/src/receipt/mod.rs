@@ -101,7 +101,11 @@ impl RenewOptions {
             ..ClientConfig::default()
         };
         Ok(match &self.key {
-            Some(path) => Client::new(context, SigningKey::read(path)?, config)?,
+            Some(path) => Client::new(
+                context,
+                SigningKey::read_with_timeout(path, self.timeout)?,
+                config,
+            )?,
             None => Client::new_observer(context, config),
         })
     }

@@ -132,6 +132,19 @@ fn bank_and_operator_sign_in_a_pkcs11_token() {
     ))
     .expect_code(0);
 
+    // A token that was briefly away signs again.
+    let wait_for_readiness = |status: u16| {
+        wait_until("the readiness changes", || {
+            gateway.send_request("GET", "/ready", &[], "").status() == status
+        });
+    };
+    let other_path = tokens.path().with_extension("away");
+    std::fs::rename(tokens.path(), &other_path).unwrap();
+    wait_for_readiness(503);
+    gateway.get_json("/v1/accounts", 503);
+    std::fs::rename(&other_path, tokens.path()).unwrap();
+    wait_for_readiness(200);
+
     fixture.write_file("pin", "4321\n");
     run(send).expect_error(2, "PIN");
     // Without its objects the token fails to sign, and the gateway logs in again.
