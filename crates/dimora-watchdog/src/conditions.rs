@@ -18,8 +18,6 @@ pub struct Conditions {
     pub is_awaiting_view_changes: bool,
     /// A responsive node is so slow that the nodes in the cooldown suspend the backups during a takeover (W3).
     pub has_slow_voter: bool,
-    /// A lane has used three quarters of its budget.
-    pub is_lane_full: bool,
     pub latencies: Latencies,
     /// The round of a slow node whose vote or view change is awaited, whoever the primary is.
     pub awaited_round: Duration,
@@ -49,7 +47,6 @@ impl Conditions {
         is_quorum_responsive: true,
         is_awaiting_view_changes: false,
         has_slow_voter: false,
-        is_lane_full: false,
         latencies: Latencies::ZERO,
         awaited_round: Duration::ZERO,
     };

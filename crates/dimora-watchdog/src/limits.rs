@@ -32,14 +32,6 @@ pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     leak_divisor: 8,
 };
 
-/// The lag that counts while a lane's budget is nearly used up, in and outside the cooldown.
-pub const LAG_BESIDE_FULL_LANE: LagLimits = LagLimits {
-    margin: Duration::from_millis(100),
-    budget: Duration::from_secs(4),
-    catch_up_budget: Duration::ZERO,
-    leak_divisor: 8,
-};
-
 /// With a longer lag a primary gets no `catch_up_budget`, so no batch waits longer for that.
 pub const CATCH_UP_LAG: Duration = Duration::from_secs(2);
 

@@ -30,8 +30,6 @@ pub struct Delays {
     pub late_time: Duration,
     /// The same for `LAG_IN_COOLDOWN`.
     pub very_late_time: Duration,
-    /// The same for `LAG_BESIDE_FULL_LANE`.
-    pub throttling_time: Duration,
     /// The greatest lasting overtake of a batch since the last poll, beyond two slow rounds.
     pub overtake: Duration,
     /// The same for a bank that is overtaken repeatedly.

@@ -9,9 +9,9 @@ use dimora_types::Rule;
 
 use crate::limits::{
     BANK_OVERTAKE, CATCH_UP_LAG, COMMIT_ROUND_COUNT, COMMIT_SYNC_COUNT, DEADLINE,
-    DEADLINE_IN_COOLDOWN, DISCONNECTION, DISCONNECTION_IN_COOLDOWN, LAG, LAG_BESIDE_FULL_LANE,
-    LAG_IN_COOLDOWN, MAX_NEW_VIEW_TIMEOUT, ONSET_ALLOWANCE, OVERTAKE, PROPOSAL_ROUND_COUNT,
-    REQUEST_AGE, SLOW_SYNC, SUSPENDED_NEW_VIEW_TIMEOUT,
+    DEADLINE_IN_COOLDOWN, DISCONNECTION, DISCONNECTION_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN,
+    MAX_NEW_VIEW_TIMEOUT, ONSET_ALLOWANCE, OVERTAKE, PROPOSAL_ROUND_COUNT, REQUEST_AGE, SLOW_SYNC,
+    SUSPENDED_NEW_VIEW_TIMEOUT,
 };
 use crate::observation::Observation;
 
@@ -26,8 +26,7 @@ const BUDGETED_RULES: [(Rule, Judge); 4] = [
 ];
 
 #[rustfmt::skip]
-const PERMANENT_RULES: [(Rule, Judge); 10] = [
-    (Rule::Lag, |it| check_limit(it.delays.throttling_time, LAG_BESIDE_FULL_LANE.budget)),
+const PERMANENT_RULES: [(Rule, Judge); 9] = [
     (Rule::Lag, judge_long_lag),
     (Rule::Overtake, |it| check_limit(it.delays.overtake, OVERTAKE)),
     (Rule::RequestAge, judge_request_age),

@@ -35,7 +35,7 @@ impl Replacement {
         for (has_joined, (_, peer)) in self.joined_nodes.iter_mut().zip(peers.iter()) {
             *has_joined = env.has_quorum && (*has_joined || peer.is_voting(env.uptime()));
         }
-        let conditions = self.sample_conditions(env, agreement, lanes, peers, committer);
+        let conditions = self.sample_conditions(env, agreement, peers, committer);
         self.record_newest_proposals(env, agreement);
         if (env.committee.instances()).any(|id| self.are_votes_suspended(env, id, lanes, agreement))
         {
@@ -80,7 +80,6 @@ impl Replacement {
         &self,
         env: &Environment,
         agreement: &Agreement,
-        lanes: &Lanes,
         peers: &Peers,
         committer: &GroupCommitter,
     ) -> Conditions {
@@ -97,7 +96,6 @@ impl Replacement {
             is_quorum_responsive: env.has_quorum,
             is_awaiting_view_changes: agreement.is_awaiting_view_changes(),
             has_slow_voter: self.master_stall.has_slow_voter(),
-            is_lane_full: lanes.iter().any(|lane| lane.is_nearly_full()),
             latencies: measure_latencies(env, sync_duration, peers),
             awaited_round: awaited_latency.unwrap_or_default(),
         }

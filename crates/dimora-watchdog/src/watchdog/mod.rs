@@ -43,7 +43,6 @@ pub struct Watchdog {
     proposal_delays: Delays,
     late_time: LateTime,
     very_late_time: LateTime,
-    throttling_time: LateTime,
     throughput: Throughput,
     takeovers: Takeovers,
     reachability: Reachability,
@@ -80,7 +79,6 @@ impl Watchdog {
             suspects: Suspects::default(),
             late_time: LateTime::default(),
             very_late_time: LateTime::default(),
-            throttling_time: LateTime::default(),
             throughput: Throughput::new(committee.instance_count(), heights),
             takeovers: Takeovers::new(committee.weak_quorum()),
             reachability: Reachability::new(now),
@@ -219,7 +217,6 @@ impl Watchdog {
         self.view_entered_at = time;
         self.late_time = LateTime::default();
         self.very_late_time = LateTime::default();
-        self.throttling_time = LateTime::default();
         self.banks.reset_view();
         self.suspects = Suspects::default();
     }

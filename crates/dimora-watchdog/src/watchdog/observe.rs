@@ -6,7 +6,7 @@ use dimora_types::{BatchBanks, NodeId};
 
 use super::Watchdog;
 use crate::conditions::Conditions;
-use crate::limits::{LAG, LAG_BESIDE_FULL_LANE, LAG_IN_COOLDOWN, PROPOSAL_ROUND_COUNT, SLOW_SYNC};
+use crate::limits::{LAG, LAG_IN_COOLDOWN, PROPOSAL_ROUND_COUNT, SLOW_SYNC};
 use crate::measurements::late_time::LateTime;
 use crate::observation::{Delays, Observation};
 use crate::suspects::Hold;
@@ -51,9 +51,6 @@ impl Watchdog {
         if takeover.is_none() {
             delays = self.measure_delays(elapsed, time, is_in_cooldown);
             delays.uncommitted_age = uncommitted_age;
-            let lag = delays.lag * u32::from(conditions.is_lane_full);
-            delays.throttling_time =
-                (self.throttling_time).record_sample(&LAG_BESIDE_FULL_LANE, lag, elapsed);
         }
         self.proposal_delays = Delays::default();
 

@@ -96,14 +96,6 @@ impl Pacing {
 }
 
 impl Lane {
-    pub fn is_nearly_full(&self) -> bool {
-        let Pacing {
-            outstanding, limit, ..
-        } = self.pacing;
-        4 * outstanding.bytes >= 3 * limit.bytes
-            || 4 * outstanding.operation_count >= 3 * limit.operation_count
-    }
-
     /// Measures the unexecuted batches that this node has acked or that others have certified.
     pub fn measure_outstanding_load(&mut self) -> Load {
         let height = self.own_ack.stored.height.max(self.certified().height);
