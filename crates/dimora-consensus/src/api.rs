@@ -174,6 +174,8 @@ pub fn compute_window_bytes(byte_count: usize, operation_count: usize) -> usize 
 pub struct WindowUsage {
     pub limit_bytes: usize,
     pub used_bytes: usize,
+    /// By how many encoded bytes the lane may exceed its budget because the master lags.
+    pub allowance_bytes: usize,
     /// Set while this node executes so late that its banks are better served by the others.
     pub is_lagging: bool,
     /// Set while a gap between two certificates explains their delay, so that it is no growing queue.

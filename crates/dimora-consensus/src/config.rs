@@ -9,6 +9,9 @@ use dimora_watchdog::WatchdogConfig;
 /// that carries the votes.
 pub(crate) const MIN_WINDOW_BYTES: usize = 16 << 10;
 
+/// While the master lags, a lane may exceed its budget by up to this multiple of it.
+pub const MAX_ALLOWANCE_MULTIPLE: usize = 7;
+
 /// Which nodes check the banks' signatures in a lane. A certificate needs f+1 of them either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VerificationPolicy {
@@ -48,7 +51,8 @@ pub struct Config {
     /// stops voting when its log is twice as far behind (W8).
     pub proposal_window: Height,
     /// The bytes that a node admits to its own lane before they are executed. Other nodes ack as
-    /// much, store twice as much of that lane, and four times as much if it is certified.
+    /// much, store twice as much of that lane, and four times as much if it is certified. What waits for
+    /// the master is added to each of these limits.
     pub lane_budget_bytes: usize,
     /// The factor by which that budget has been raised for a large machine. The limits on the rate of the
     /// f busiest lanes do not grow with it.

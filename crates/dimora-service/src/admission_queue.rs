@@ -55,6 +55,7 @@ pub struct AdmissionQueue {
     certification_ms: Limit,
     window_bytes: Limit,
     queued_bytes: Limit,
+    lag_allowance_bytes: Limit,
 }
 
 impl AdmissionQueue {
@@ -72,6 +73,7 @@ impl AdmissionQueue {
             certification_ms: limits.queue_delays.certification_ms.clone(),
             window_bytes: limits.window_bytes.clone(),
             queued_bytes: limits.queued_bytes.clone(),
+            lag_allowance_bytes: limits.lag_allowance_bytes.clone(),
         }
     }
 
@@ -112,6 +114,7 @@ impl AdmissionQueue {
 
     /// Takes the core's window whenever that may have changed.
     pub fn handle_window(&mut self, window: WindowUsage) {
+        self.lag_allowance_bytes.set_usage(window.allowance_bytes);
         self.window = window;
     }
 

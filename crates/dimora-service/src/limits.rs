@@ -3,6 +3,7 @@
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
+use dimora_consensus::MAX_ALLOWANCE_MULTIPLE;
 use dimora_types::Refusal;
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +106,8 @@ pub struct ServiceLimits {
     pub(crate) receipt_delay_ms: Limit,
     /// Its usage is the sum over all shards.
     pub(crate) pending_bytes: Limit,
+    /// Its usage is what the master's lag adds to the capacity of `pending_bytes`.
+    pub(crate) lag_allowance_bytes: Limit,
     /// Its usage is the current size of the lane's admission window.
     pub(crate) window_bytes: Limit,
     /// The requests that wait for room in that window.
@@ -140,6 +143,10 @@ impl ServiceLimits {
             thread_delay_ms: create_limit("client_thread_delay_ms", MAX_THREAD_DELAY_MS),
             receipt_delay_ms: create_limit("receipt_delay_ms", MAX_RECEIPT_DELAY_MS),
             pending_bytes: create_limit("pending_bytes", max_pending_bytes),
+            lag_allowance_bytes: create_limit(
+                "lag_allowance_bytes",
+                MAX_ALLOWANCE_MULTIPLE * max_pending_bytes,
+            ),
             window_bytes: create_limit("admission_window_bytes", max_pending_bytes),
             queued_bytes: create_limit("admission_queue_bytes", max_pending_bytes),
             uncertified_outcomes: create_limit(

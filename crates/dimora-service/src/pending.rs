@@ -1,6 +1,6 @@
 //! The requests that one shard has admitted and not yet answered.
 //!
-//! Lanes keep flowing while the master is stalled (R4), so the table then fills. A member may hold a
+//! The table grows with the lane's budget while the master lags (L4), and fills in a stall. A member may hold a
 //! multiple of what is still free, so the busiest are refused first and everyone is admitted again as soon as it drains.
 //!
 //! The shards' tables have one capacity together. Shards that admit at the same instant can exceed
@@ -28,6 +28,7 @@ pub struct PendingTable {
     /// Holds only the members that have a pending request.
     member_bytes: HashMap<Submitter, usize>,
     pending_bytes: Limit,
+    lag_allowance_bytes: Limit,
 }
 
 pub struct PendingRequest {
@@ -44,6 +45,7 @@ impl PendingTable {
             requests: HashMap::default(),
             member_bytes: HashMap::default(),
             pending_bytes: limits.pending_bytes.clone(),
+            lag_allowance_bytes: limits.lag_allowance_bytes.clone(),
         }
     }
 
@@ -91,7 +93,8 @@ impl PendingTable {
 
     fn has_room(&self, submitter: Submitter, byte_count: usize) -> bool {
         let member_bytes = self.member_bytes.get(&submitter).copied().unwrap_or(0);
-        let free_bytes = (self.pending_bytes.capacity()).saturating_sub(self.pending_bytes.usage());
+        let capacity = self.pending_bytes.capacity() + self.lag_allowance_bytes.usage();
+        let free_bytes = capacity.saturating_sub(self.pending_bytes.usage());
         member_bytes / FREE_BYTES_MULTIPLE + byte_count <= free_bytes
     }
 

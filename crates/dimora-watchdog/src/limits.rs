@@ -32,6 +32,11 @@ pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     leak_divisor: 8,
 };
 
+/// The longest time from a certificate to the master's commit under a lasting lag that the cooldown tolerates.
+/// It adds a round each for a backup's commit, for the proposal to reach all nodes (W7), and for its commit.
+pub const TOLERATED_COMMIT_AGE: Duration =
+    (LAG_IN_COOLDOWN.margin).saturating_add(NOMINAL_ROUND.saturating_mul(3));
+
 /// With a longer lag a primary gets no `catch_up_budget`, so no batch waits longer for that.
 pub const CATCH_UP_LAG: Duration = Duration::from_secs(2);
 

@@ -25,7 +25,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::timers::ConditionTimer;
 use ack_pacing::AckPacer;
-pub use ack_pacing::{Backlog, LaneShare};
+pub use ack_pacing::{Backlog, LaneShare, MasterDelay};
 pub use blocks::Availability;
 pub use lane::{Lane, build_cut_certificate, build_tip_certificates, compute_batch_size};
 use verification::Verifier;

@@ -23,7 +23,7 @@ use dimora_types::{Batch, Block, NodeId, SignedRequest};
 use crate::api::{Admission, WindowUsage, compute_window_bytes};
 use crate::environment::Environment;
 use crate::execution::ReplyCollector;
-use crate::lanes::Lanes;
+use crate::lanes::{Lane, Lanes};
 use crate::peers::CertificationTime;
 use admission_window::AdmissionWindow;
 use execution_lag::ExecutionLag;
@@ -59,10 +59,11 @@ impl Mempool {
         &self.window
     }
 
-    pub fn get_window_usage(&self) -> WindowUsage {
+    pub fn get_window_usage(&self, own_lane: &Lane) -> WindowUsage {
         WindowUsage {
             limit_bytes: self.window.limit_bytes(),
             used_bytes: self.window.uncertified_bytes() + self.queue.get_window_bytes(),
+            allowance_bytes: own_lane.allowance_bytes(),
             is_lagging: self.execution_lag.is_lagging(),
             is_delay_sudden: self.window.is_delay_sudden(),
         }
@@ -95,7 +96,8 @@ impl Mempool {
         let byte_count = request.encoded_len();
         let unsealed_bytes = self.queue.queued_bytes() + self.resends.held_bytes();
         let sealed_bytes = lane.store().pending_bytes() + lane.count_unexecuted_bytes();
-        if sealed_bytes + unsealed_bytes + byte_count > env.config.lane_budget_bytes {
+        let budget_bytes = env.config.lane_budget_bytes + lane.allowance_bytes();
+        if sealed_bytes + unsealed_bytes + byte_count > budget_bytes {
             return Admission::Overloaded;
         }
         if let Some(location) = location {

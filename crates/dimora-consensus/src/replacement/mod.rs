@@ -27,10 +27,11 @@ use dimora_types::{
     WatchdogStatus,
 };
 use dimora_watchdog::Watchdog;
+use dimora_watchdog::limits::{COMMIT_ROUND_COUNT, NOMINAL_ROUND, TOLERATED_COMMIT_AGE};
 
 use crate::agreement::Agreement;
 use crate::environment::{Environment, MessageResult};
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, MasterDelay};
 use crate::notice::Notices;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -86,6 +87,18 @@ impl Replacement {
     /// Returns by how much the quorum's recent latency exceeds what the fixed limits assume.
     pub fn get_excess_latency(&self) -> Duration {
         self.watchdog.get_round_allowance(1)
+    }
+
+    /// Peers may be in a cooldown while this node is not, so the cooldown's margin applies at all times.
+    pub fn classify_master_delay(&self, env: &Environment) -> MasterDelay {
+        let age = self.watchdog.measure_uncommitted_age(env.uptime());
+        if age > TOLERATED_COMMIT_AGE + self.watchdog.get_round_allowance(COMMIT_ROUND_COUNT) {
+            MasterDelay::Stalled
+        } else if age > NOMINAL_ROUND {
+            MasterDelay::Late
+        } else {
+            MasterDelay::Normal
+        }
     }
 
     /// Returns the least time between two master proposals, which grows while a commit is late (W1).

@@ -168,7 +168,7 @@ impl Core for Replica {
     }
 
     fn get_window_usage(&self) -> WindowUsage {
-        self.mempool.get_window_usage()
+        self.mempool.get_window_usage(self.lanes.own(&self.env))
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {

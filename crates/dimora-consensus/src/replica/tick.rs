@@ -87,6 +87,7 @@ impl Replica {
             certificate_delay: self.mempool.window().get_queueing_delay(env.uptime()),
             write_delay: self.committer.get_wait(env.uptime()),
             write_baseline: self.peers[env.node].get_sync_baseline(),
+            master_delay: self.replacement.classify_master_delay(env),
         };
         lanes.pace_acks(env, backlog);
         self.mempool.update_window(env, lanes);

@@ -286,6 +286,7 @@ fn count_passing_after_steady_load(is_delay_sudden: bool, verifying_count: usize
     fixture.push_requests(1, verifying_count);
     let limit_bytes = 1000 * fixture.request_bytes;
     fixture.queue.handle_window(WindowUsage {
+        allowance_bytes: 0,
         limit_bytes,
         used_bytes: limit_bytes,
         is_lagging: false,

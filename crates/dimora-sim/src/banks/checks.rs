@@ -47,11 +47,16 @@ pub fn has_details_key(bank: BankId) -> bool {
 
 /// One id in sixteen has details. They are stale until both parties have registered their keys.
 pub fn derive_details(payer: BankId, transfer: &Transfer) -> Option<SealedDetails> {
-    let [.., selector, content] = transfer.id.0;
-    selector.is_multiple_of(16).then(|| SealedDetails {
+    let [.., selector, _] = transfer.id.0;
+    (selector.is_multiple_of(16)).then(|| build_details(payer, transfer, 8))
+}
+
+pub fn build_details(payer: BankId, transfer: &Transfer, byte_count: usize) -> SealedDetails {
+    let [.., content] = transfer.id.0;
+    SealedDetails {
         hash: Digest([content; 32]),
         payee_key_number: has_details_key(transfer.payee).into(),
         payer_key_number: has_details_key(payer).into(),
-        ciphertext: [content; 8].into(),
-    })
+        ciphertext: vec![content; byte_count].into(),
+    }
 }

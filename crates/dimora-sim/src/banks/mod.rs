@@ -27,6 +27,8 @@ pub struct Load {
     pub size: RangeInclusive<u64>,
     /// The share of the transfers whose id is a UUID of version 7.
     pub time_ordered_share: f64,
+    /// The size of each transfer's sealed details, or 0 for none.
+    pub details_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +50,7 @@ impl Load {
             payees: None,
             size: 1..=1,
             time_ordered_share: 0.0,
+            details_bytes: 0,
         }
     }
 }

@@ -12,7 +12,9 @@ use dimora_types::{
 };
 
 use super::administration::Administration;
-use super::checks::{derive_checks, derive_details, derive_pin_request, has_details_key};
+use super::checks::{
+    build_details, derive_checks, derive_details, derive_pin_request, has_details_key,
+};
 use super::{Load, Mix};
 use crate::random::Random;
 
@@ -146,7 +148,11 @@ impl Workload {
             (id.0[6], id.0[8]) = (0x70, 0x80);
         }
         let amount = self.random.draw_range(1..=100);
-        Transfer::new(id, payee, Amount(amount), Currency::EUR, now)
+        let mut transfer = Transfer::new(id, payee, Amount(amount), Currency::EUR, now);
+        if load.details_bytes > 0 {
+            transfer.details = Some(build_details(payer, &transfer, load.details_bytes).into());
+        }
+        transfer
     }
 
     /// Every request differs from all earlier ones, so that its digest identifies its receipt.

@@ -1,6 +1,6 @@
 //! What the correct nodes keep in memory: enough to commit every lock, and no more than their limits.
 
-use dimora_consensus::{Config, Inspection, Replica};
+use dimora_consensus::{Config, Inspection, MAX_ALLOWANCE_MULTIPLE, Replica};
 use dimora_types::{Committee, Height, MAX_BATCH_BYTES, NodeId};
 
 use crate::violation::{CheckResult, require};
@@ -68,8 +68,8 @@ pub fn check_depth(
     Ok(())
 }
 
-/// A lane holds four budgets of certified batches and two of uncertified ones, beside one batch in
-/// transit. An instance holds a few windows of proposals.
+/// A lane holds two budgets of certified batches, its allowance for the master's lag and two budgets of
+/// uncertified ones, beside one batch in transit. An instance holds a few windows of proposals.
 pub fn check_memory(sample: &NodeSample<'_>, config: &Config) -> CheckResult {
     let limit_count =
         MAX_WINDOW_COUNT * config.proposal_window as usize + 2 * UNEXECUTED_BLOCK_COUNT;
@@ -81,7 +81,8 @@ pub fn check_memory(sample: &NodeSample<'_>, config: &Config) -> CheckResult {
             sample.node
         );
     }
-    let limit_bytes = 6 * config.lane_budget_bytes + MAX_BATCH_BYTES.min(config.lane_budget_bytes);
+    let limit_bytes = (4 + MAX_ALLOWANCE_MULTIPLE) * config.lane_budget_bytes
+        + MAX_BATCH_BYTES.min(config.lane_budget_bytes);
     for (lane, size_bytes) in sample.state.pending_lane_bytes.iter().enumerate() {
         require!(
             Memory,

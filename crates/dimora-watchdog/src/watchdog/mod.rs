@@ -265,6 +265,11 @@ impl Watchdog {
         self.measure_age_above(self.lanes.iter().map(|lane| lane.proposed_height), now)
     }
 
+    /// Returns the time since the certificate of the oldest batch that the master has not committed.
+    pub fn measure_uncommitted_age(&self, now: Duration) -> Duration {
+        self.measure_age_above(self.committed_heights[0].iter().copied(), now)
+    }
+
     /// Returns the time since the certificate of the oldest batch above `heights`, which must be no
     /// lower than the master's committed cut.
     pub fn measure_age_above(

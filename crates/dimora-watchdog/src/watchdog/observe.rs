@@ -39,8 +39,7 @@ impl Watchdog {
             return None;
         }
 
-        let uncommitted_age =
-            self.measure_age_above(self.committed_heights[0].iter().copied(), now);
+        let uncommitted_age = self.measure_uncommitted_age(now);
         let horizon = (time - uncommitted_age).max(self.view_entered_at);
         (self.worst_latencies).record_sample(conditions.latencies, horizon, time);
         let latencies = self.worst_latencies.get_latencies();

@@ -41,6 +41,8 @@ pub struct Workload {
     pub queued_count: usize,
     /// Those in the oldest of its blocks.
     pub running_count: usize,
+    /// Up to this many of the queued ones would be executed by now, had the master ordered them promptly.
+    pub released_count: usize,
 }
 
 #[derive(Debug)]
@@ -96,18 +98,23 @@ impl ExecutorRate {
         self.started_at = uptime;
     }
 
-    /// Returns how long the executor still needs for its blocks.
+    /// Returns how long the executor still needs for its blocks, apart from `workload.released_count`.
     pub fn estimate_delay(&self, workload: Workload, uptime: Duration) -> Duration {
         let speed = self.estimate_speed(workload, uptime);
         let finished_count =
             (speed * self.get_running_s(uptime)).min(workload.running_count as f64);
-        Duration::from_secs_f64((workload.queued_count as f64 - finished_count) / speed)
+        let queued_count = (workload.queued_count).saturating_sub(workload.released_count);
+        Duration::from_secs_f64((queued_count as f64 - finished_count).max(0.0) / speed)
     }
 
     pub fn update_rate(&mut self, workload: Workload, uptime: Duration) -> f64 {
         let speed = self.estimate_speed(workload, uptime);
         let delay = self.estimate_delay(workload, uptime);
-        if delay > TARGET_DELAY {
+        let whole_queue = Workload {
+            released_count: 0,
+            ..workload
+        };
+        if self.estimate_delay(whole_queue, uptime) > TARGET_DELAY {
             self.congested_until = uptime + CONGESTION_DURATION;
         }
         let is_stalled = self.block_count == 0

@@ -6,12 +6,13 @@
 //! resource from the f busiest lanes. While nothing queues, that limit only bounds what a lane stores, so
 //! the look-ups of repeat checks need only the share of the executor (`journal/import-speed.md`).
 //!
-//! Nothing that a peer claims enters the rates. A slow master leaves the executor idle, so it cannot
-//! throttle the load that exposes it. Only a stall that the watchdog already counts lowers the rate.
+//! Nothing that a peer claims enters the rates, and what waits for the master counts against no limit
+//! (`unordered.rs`). So a slow master cannot throttle the load. Only a stall that the watchdog counts does.
 
 mod account;
 mod executor_rate;
 mod lane_rate;
+mod unordered;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use account::RateAccount;
 use account::find_correct_rate;
 use executor_rate::{ExecutorRate, Workload};
 use lane_rate::{LaneRate, MAX_LIMIT_MULTIPLE};
+pub use unordered::{MasterDelay, UnorderedLoad};
 
 /// The part of a certificate's or the executor's delay that is not a queue. By withholding their acks, f nodes
 /// can add the round trip to the farthest correct node. The total rate keeps the executor's queue this long.
@@ -54,6 +56,7 @@ pub struct Backlog {
     pub write_delay: Duration,
     /// The shortest recent group commit.
     pub write_baseline: Duration,
+    pub master_delay: MasterDelay,
 }
 
 /// What this node acks of a lane that lacks credit. Its peers see the same batches, so theirs are similar.
@@ -68,6 +71,8 @@ pub struct LaneShare {
 pub struct AckPacer {
     pub executor: ExecutorRate,
     lane_rate: LaneRate,
+    /// The sum over all lanes.
+    unordered: UnorderedLoad,
     protected_rate: f64,
     own_share: Option<LaneShare>,
     own_lane_paced_until: Duration,
@@ -82,6 +87,7 @@ impl AckPacer {
         Self {
             executor: ExecutorRate::new(min_rate / 2.0, min_rate * MAX_LIMIT_MULTIPLE),
             lane_rate: LaneRate::new(min_rate / config.lane_budget_multiple as f64),
+            unordered: UnorderedLoad::default(),
             protected_rate: 0.0,
             own_share: None,
             own_lane_paced_until: Duration::ZERO,
@@ -98,22 +104,49 @@ impl AckPacer {
         self.own_share
     }
 
-    pub fn update_limits(&mut self, env: &Environment, backlog: Backlog, lanes: &mut [Lane]) {
+    /// Sets each lane's limit to its budget plus its allowance for the master's lag.
+    fn update_budgets(&mut self, env: &Environment, delay: MasterDelay, lanes: &mut [Lane]) {
         let budget_bytes = env.config.lane_budget_bytes;
-        let mut workload = Workload::default();
-        for lane in lanes.iter_mut() {
-            workload.total_count += lane.measure_outstanding_load().operation_count;
-            lane.pacing.limit = Load {
-                bytes: budget_bytes,
-                operation_count: budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION),
+        let budget = Load {
+            bytes: budget_bytes,
+            operation_count: budget_bytes.div_ceil(BUDGET_BYTES_PER_OPERATION),
+        };
+        let mut total_load = Load::default();
+        for lane in lanes {
+            // A node that catches up lacks commits that the master has made.
+            let load = match env.is_voting() {
+                true => lane.measure_unordered_load(),
+                false => Load::default(),
             };
+            total_load = total_load.add_load(load);
+            let pacing = &mut lane.pacing;
+            pacing.unordered.record_sample(load, delay, env.uptime());
+            let allowance = (pacing.unordered).compute_allowance(budget, delay);
+            pacing.allowance_bytes = allowance.bytes;
+            pacing.limit = budget.add_load(allowance);
+        }
+        self.unordered
+            .record_sample(total_load, delay, env.uptime());
+    }
+
+    fn measure_workload(&self, lanes: &mut [Lane]) -> Workload {
+        let mut workload = Workload::default();
+        for lane in lanes {
+            workload.total_count += lane.measure_outstanding_load().operation_count;
             let queued_counts = (lane.pacing.unexecuted.iter())
                 .take(self.executor.block_count())
                 .map(|load| load.operation_count);
             workload.running_count += queued_counts.clone().next().unwrap_or(0);
             workload.queued_count += queued_counts.sum::<usize>();
         }
+        workload.released_count = self.unordered.count_released_operations();
+        workload
+    }
+
+    pub fn update_limits(&mut self, env: &Environment, backlog: Backlog, lanes: &mut [Lane]) {
         let uptime = env.uptime();
+        self.update_budgets(env, backlog.master_delay, lanes);
+        let workload = self.measure_workload(lanes);
         let total_rate = self.executor.update_rate(workload, uptime);
         // No peer can lengthen a write but by its batches, so only a slow disk gets an allowance for it.
         let write_allowance = DELAY_ALLOWANCE.min(backlog.write_baseline * 2);

@@ -93,6 +93,7 @@ fn rate_falls_only_after_a_second_without_a_block_and_with_a_second_of_work() {
 
 fn build_queue(queued_count: usize) -> Workload {
     Workload {
+        released_count: 0,
         total_count: queued_count,
         queued_count,
         running_count: 0,

@@ -160,12 +160,17 @@ impl Lane {
     /// Ignores the batches above `height`. They may have arrived first, and wait for the one there.
     fn is_below_budget(&self, height: Height, config: &Config) -> bool {
         let load: Load = self.store.list_pending(height).collect();
-        load.bytes < 2 * config.lane_budget_bytes
+        load.bytes < self.get_max_pending_bytes(config)
+    }
+
+    fn get_max_pending_bytes(&self, config: &Config) -> usize {
+        2 * config.lane_budget_bytes + self.allowance_bytes()
     }
 
     /// Returns the room for uncertified batches, on the owner as on its peers.
     pub fn count_free_bytes(&self, config: &Config) -> usize {
-        (2 * config.lane_budget_bytes).saturating_sub(self.store.pending_bytes())
+        self.get_max_pending_bytes(config)
+            .saturating_sub(self.store.pending_bytes())
     }
 
     /// A certified batch is taken even if the lane is full, because it identifies its parent. The
@@ -173,8 +178,8 @@ impl Lane {
     pub fn insert(&mut self, stored: StoredBatch, config: &Config) {
         self.store.insert(stored);
         let evictable = self.next_block_height + 1..self.certified().height + 1;
-        self.store
-            .evict_batches(evictable, 4 * config.lane_budget_bytes);
+        let limit_bytes = (4 * config.lane_budget_bytes).max(self.get_max_pending_bytes(config));
+        self.store.evict_batches(evictable, limit_bytes);
         self.prune_digests();
         self.extend_chain();
     }

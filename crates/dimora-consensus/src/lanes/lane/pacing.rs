@@ -8,7 +8,7 @@ use dimora_types::SignedBatch;
 
 use super::Lane;
 use super::store::compute_batch_size;
-use crate::lanes::ack_pacing::RateAccount;
+use crate::lanes::ack_pacing::{RateAccount, UnorderedLoad};
 
 /// A batch counts as having at least one operation per this many bytes.
 const MAX_OPERATION_BYTES: usize = 256;
@@ -38,11 +38,16 @@ pub struct Load {
 }
 
 impl Load {
-    fn add_load(self, other: Self) -> Self {
+    /// Applies `combine` to the bytes of both loads, and to their operations.
+    pub fn combine_with(self, other: Self, combine: impl Fn(usize, usize) -> usize) -> Self {
         Self {
-            bytes: self.bytes + other.bytes,
-            operation_count: self.operation_count + other.operation_count,
+            bytes: combine(self.bytes, other.bytes),
+            operation_count: combine(self.operation_count, other.operation_count),
         }
+    }
+
+    pub fn add_load(self, other: Self) -> Self {
+        self.combine_with(other, usize::saturating_add)
     }
 }
 
@@ -64,6 +69,9 @@ pub struct Pacing {
     /// The load as last measured, and that of the batches acked since.
     outstanding: Load,
     pub limit: Load,
+    pub unordered: UnorderedLoad,
+    /// The part of the limit's bytes that `unordered` adds to the lane's budget.
+    pub allowance_bytes: usize,
     pub rate_account: RateAccount,
 }
 
@@ -96,6 +104,18 @@ impl Pacing {
 }
 
 impl Lane {
+    /// Returns by how much the lane may exceed its byte budget because the master lags (L4).
+    pub fn allowance_bytes(&self) -> usize {
+        self.pacing.allowance_bytes
+    }
+
+    /// Measures the certified batches that the master has not committed.
+    pub fn measure_unordered_load(&self) -> Load {
+        let certified = self.store.list_pending(self.certified().height);
+        let unordered = certified.filter(|batch| batch.height() > self.committed_height);
+        unordered.collect()
+    }
+
     /// Measures the unexecuted batches that this node has acked or that others have certified.
     pub fn measure_outstanding_load(&mut self) -> Load {
         let height = self.own_ack.stored.height.max(self.certified().height);

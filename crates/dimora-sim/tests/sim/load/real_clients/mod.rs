@@ -5,6 +5,7 @@ mod busy_executors;
 mod busy_lanes;
 mod fixture;
 mod full_lanes;
+mod late_primaries;
 mod outages;
 mod overload;
 mod sudden_delays;
