@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{Committee, NodeId, Role, SecretKey, Signable, Signed};
+use dimora_watchdog::limits::MAX_POLL_INTERVAL;
 
 use crate::api::Now;
 use crate::config::Config;
@@ -18,6 +19,8 @@ pub struct Environment {
     pub node: NodeId,
     pub key: SecretKey,
     pub now: Now,
+    /// The part of the uptime in which this process did not run.
+    pub paused_duration: Duration,
     pub role: Role,
     /// Set if 2f+1 nodes, this one included, were responsive and voting at the last tick.
     pub has_quorum: bool,
@@ -28,6 +31,19 @@ pub struct Environment {
 impl Environment {
     pub fn uptime(&self) -> Duration {
         self.now.uptime
+    }
+
+    /// The uptime without this process's pauses. Every estimator of a delay or a speed uses it, since a
+    /// pause measures nothing. Leases, and the times that peers see, use the uptime.
+    pub fn running_time(&self) -> Duration {
+        self.uptime() - self.paused_duration
+    }
+
+    /// The core is polled at each tick, so a longer gap than `MAX_POLL_INTERVAL` is a pause.
+    pub fn set_time(&mut self, now: Now) {
+        let gap = now.uptime.saturating_sub(self.uptime());
+        self.paused_duration += gap.saturating_sub(MAX_POLL_INTERVAL);
+        self.now = now;
     }
 
     pub fn is_voting(&self) -> bool {

@@ -51,6 +51,7 @@ pub struct GroupCommitter {
     durable_height: Height,
     /// The blocks of the group commit that is in flight, if one is.
     in_flight: Option<Vec<Arc<Block>>>,
+    /// In running time.
     started_at: Duration,
     /// How long the last group commit took that had messages or exceeded `SLOW_COMMIT_DURATION`.
     last_duration: Duration,
@@ -82,13 +83,15 @@ impl GroupCommitter {
     }
 
     /// Returns for how long the disk has been working on the current group commit.
-    pub fn get_wait(&self, uptime: Duration) -> Duration {
-        (self.in_flight.as_ref()).map_or(Duration::ZERO, |_| uptime.saturating_sub(self.started_at))
+    pub fn get_wait(&self, env: &Environment) -> Duration {
+        (self.in_flight.as_ref()).map_or(Duration::ZERO, |_| {
+            env.running_time().saturating_sub(self.started_at)
+        })
     }
 
     /// Returns the duration of the last group commit, or of the current one if that is longer.
-    pub fn get_sync_duration(&self, uptime: Duration) -> Duration {
-        self.last_duration.max(self.get_wait(uptime))
+    pub fn get_sync_duration(&self, env: &Environment) -> Duration {
+        self.last_duration.max(self.get_wait(env))
     }
 
     /// Returns the shorter of the last two group commits, so that a single slow one does not count.
@@ -96,9 +99,9 @@ impl GroupCommitter {
         self.last_duration.min(self.previous_duration)
     }
 
-    pub fn is_disk_stalled(&self, uptime: Duration) -> bool {
+    pub fn is_disk_stalled(&self, env: &Environment) -> bool {
         let allowance = self.last_duration.min(DISK_TIMEOUT) * MAX_SYNC_COUNT;
-        self.get_wait(uptime) > DISK_TIMEOUT + allowance
+        self.get_wait(env) > DISK_TIMEOUT + allowance
     }
 
     fn is_disk_slow(&self) -> bool {
@@ -213,14 +216,14 @@ impl GroupCommitter {
 
     fn persist_writes(&mut self, env: &Environment, then_send: Vec<Envelope>, outbox: &mut Outbox) {
         let writes = std::mem::take(outbox.writes_mut());
-        self.started_at = env.uptime();
+        self.started_at = env.running_time();
         self.in_flight = Some(writes.blocks.clone());
         outbox.push_effect(Effect::Persist { writes, then_send });
     }
 
     /// Ends the group commit in flight, and passes its blocks to the executor.
     pub fn handle_durable(&mut self, env: &Environment, outbox: &mut Outbox) {
-        let duration = self.get_wait(env.uptime());
+        let duration = self.get_wait(env);
         if self.completed_at.is_none() || duration > SLOW_COMMIT_DURATION {
             self.completed_at.get_or_insert(env.uptime());
             self.previous_duration = self.last_duration;

@@ -31,6 +31,7 @@ pub fn create_environment(node: NodeId, node_count: u8) -> Environment {
             uptime: Duration::ZERO,
             wall: Timestamp(1_800_000_000_000),
         },
+        paused_duration: Duration::ZERO,
         role: Role::Voting,
         has_quorum: true,
         are_heartbeats_requested: false,

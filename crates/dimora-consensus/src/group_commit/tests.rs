@@ -77,14 +77,15 @@ fn held_message_leaves_only_with_a_write_of_the_journal() {
 fn disk_that_was_slow_gets_longer_before_it_counts_as_stalled() {
     for (last_ms, limit_ms) in [(0, 2000), (1000, 6000), (60_000, 10_000)] {
         let Fixture {
-            env,
+            mut env,
             mut committer,
             mut outbox,
         } = Fixture::new(from_ms(last_ms));
         committer.persist_records(&env, &[], &mut outbox);
-        let limit = env.uptime() + from_ms(limit_ms);
-        assert!(!committer.is_disk_stalled(limit));
-        assert!(committer.is_disk_stalled(limit + from_ms(1)));
+        env.now.uptime += from_ms(limit_ms);
+        assert!(!committer.is_disk_stalled(&env));
+        env.now.uptime += from_ms(1);
+        assert!(committer.is_disk_stalled(&env));
     }
 }
 

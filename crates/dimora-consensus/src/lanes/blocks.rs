@@ -84,17 +84,19 @@ impl Lanes {
     }
 
     /// Notes that `block_count` further delivered blocks have been passed to the executor.
-    pub fn record_durable_blocks(&mut self, block_count: usize, uptime: Duration) {
-        self.ack_pacer.executor.record_blocks(block_count, uptime);
+    pub fn record_durable_blocks(&mut self, block_count: usize, running_time: Duration) {
+        self.ack_pacer
+            .executor
+            .record_blocks(block_count, running_time);
     }
 
     /// Notes that the oldest delivered block that awaited execution is executed.
-    pub fn record_execution(&mut self, uptime: Duration) {
+    pub fn record_execution(&mut self, running_time: Duration) {
         let loads = (self.lanes.iter_mut()).filter_map(|lane| lane.pacing.unexecuted.pop_front());
         let operation_count = loads.map(|load| load.operation_count).sum();
         self.ack_pacer
             .executor
-            .record_execution(operation_count, uptime);
+            .record_execution(operation_count, running_time);
     }
 
     /// Frees the delivered batches up to `cut`, which were kept for peers that are slightly behind.

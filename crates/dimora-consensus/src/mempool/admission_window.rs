@@ -111,8 +111,8 @@ impl AdmissionWindow {
 
     /// Lets the lane carry `bytes_per_s` although its certificates are late. The delay may have a cause
     /// in this lane too, such as its uplink, so the lane's queue still ends at the greatest target.
-    pub fn protect_rate(&mut self, bytes_per_s: f64, uptime: Duration) {
-        let delay = self.get_baseline() + self.get_queueing_delay(uptime);
+    pub fn protect_rate(&mut self, bytes_per_s: f64, running_time: Duration) {
+        let delay = self.get_baseline() + self.get_queueing_delay(running_time);
         let max_bytes = self.certified_bytes_per_s * self.route.get_max_target().as_secs_f64();
         self.protected_bytes = (bytes_per_s * delay.as_secs_f64()).min(max_bytes);
     }
@@ -136,22 +136,22 @@ impl AdmissionWindow {
     }
 
     /// Returns by how much the oldest uncertified batch is older than the baseline.
-    pub fn get_queueing_delay(&self, uptime: Duration) -> Duration {
+    pub fn get_queueing_delay(&self, running_time: Duration) -> Duration {
         let oldest = self.uncertified.front();
         oldest.map_or(Duration::ZERO, |batch| {
-            uptime.saturating_sub(batch.sealed_at + self.get_baseline())
+            running_time.saturating_sub(batch.sealed_at + self.get_baseline())
         })
     }
 
     /// Call it at each tick.
-    pub fn classify_delay(&mut self, uptime: Duration) {
-        let delay = self.get_queueing_delay(uptime);
-        let gap = delay.min(uptime - self.sampled_at);
+    pub fn classify_delay(&mut self, running_time: Duration) {
+        let delay = self.get_queueing_delay(running_time);
+        let gap = delay.min(running_time - self.sampled_at);
         // A gap counts for as long as the delay that it has brought lasts, and does not grow.
         let is_lasting = self.is_delay_sudden && delay > MAX_GRADUAL_DELAY;
-        if gap >= self.longest_gap || (uptime >= self.gap_expires_at && !is_lasting) {
+        if gap >= self.longest_gap || (running_time >= self.gap_expires_at && !is_lasting) {
             self.longest_gap = gap;
-            self.gap_expires_at = uptime + RESET_TIME;
+            self.gap_expires_at = running_time + RESET_TIME;
         }
         self.is_delay_sudden = self.longest_gap <= MAX_GAP
             && delay <= GAP_MULTIPLE * self.longest_gap + MAX_GRADUAL_DELAY;
@@ -163,33 +163,34 @@ impl AdmissionWindow {
     }
 
     /// Returns true if batches have queued in the last seconds.
-    pub fn is_congested(&self, uptime: Duration) -> bool {
-        uptime < self.queueing_until
+    pub fn is_congested(&self, running_time: Duration) -> bool {
+        running_time < self.queueing_until
     }
 
     /// Returns true if a batch is late, and none has been certified for the target delay.
-    pub fn is_stalled(&self, uptime: Duration) -> bool {
+    pub fn is_stalled(&self, running_time: Duration) -> bool {
         let oldest = self.uncertified.front();
-        oldest
-            .is_some_and(|it| uptime > it.sealed_at.max(self.sampled_at) + self.route.get_target())
+        oldest.is_some_and(|it| {
+            running_time > it.sealed_at.max(self.sampled_at) + self.route.get_target()
+        })
     }
 
     pub fn set_expected_time(&mut self, time: CertificationTime) {
         self.route.set_expected_time(time);
     }
 
-    pub fn record_batch(&mut self, height: Height, byte_count: usize, uptime: Duration) {
+    pub fn record_batch(&mut self, height: Height, byte_count: usize, running_time: Duration) {
         self.uncertified_bytes += byte_count;
         self.uncertified.push_back(SealedBatch {
             height,
             byte_count,
             in_flight_bytes: self.uncertified_bytes,
-            sealed_at: uptime,
+            sealed_at: running_time,
             was_calm: self.route.is_calm(),
         });
     }
 
-    pub fn record_certified(&mut self, certified_height: Height, uptime: Duration) {
+    pub fn record_certified(&mut self, certified_height: Height, running_time: Duration) {
         let mut newest = None;
         while let Some(batch) = (self.uncertified).pop_front_if(|it| it.height <= certified_height)
         {
@@ -197,7 +198,7 @@ impl AdmissionWindow {
             newest = Some(batch);
         }
         let Some(batch) = newest else { return };
-        let delay = (uptime - batch.sealed_at).max(Duration::from_millis(1));
+        let delay = (running_time - batch.sealed_at).max(Duration::from_millis(1));
         let is_near = |bound: f64| (0.9..1.1).contains(&(self.limit_bytes / bound));
         let sample = Sample {
             in_flight_bytes: batch.in_flight_bytes,
@@ -205,12 +206,12 @@ impl AdmissionWindow {
             is_window_full: 2 * batch.in_flight_bytes > self.limit_bytes(),
             is_window_minimal: is_near(self.initial_bytes) || is_near(get_min_bytes(delay)),
             was_calm: batch.was_calm,
-            elapsed: uptime - self.sampled_at,
+            elapsed: running_time - self.sampled_at,
         };
-        self.sampled_at = uptime;
+        self.sampled_at = running_time;
         self.route.record_sample(sample);
         if sample.delay > (self.get_baseline() + self.route.get_target()) / 2 {
-            self.queueing_until = uptime + RESET_TIME;
+            self.queueing_until = running_time + RESET_TIME;
         }
         self.adjust_limit(sample);
     }

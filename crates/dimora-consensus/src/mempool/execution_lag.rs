@@ -12,7 +12,7 @@ const RECOVERED_LAG: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub struct ExecutionLag {
-    /// The heights that the others have executed and this node has not, with the uptime of the first
+    /// The heights that the others have executed and this node has not, with the running time of the first
     /// sample of each. The window of replies bounds them.
     samples: VecDeque<(Height, Duration)>,
     is_lagging: bool,
@@ -28,13 +28,13 @@ impl ExecutionLag {
         &mut self,
         executed_height: Height,
         quorum_height: Height,
-        uptime: Duration,
+        running_time: Duration,
     ) {
         if (self.samples.back()).is_none_or(|(height, _)| *height < quorum_height) {
-            self.samples.push_back((quorum_height, uptime));
+            self.samples.push_back((quorum_height, running_time));
         }
         self.samples.retain(|(height, _)| *height > executed_height);
-        let lag = (self.samples.front()).map_or(Duration::ZERO, |(_, time)| uptime - *time);
+        let lag = (self.samples.front()).map_or(Duration::ZERO, |(_, time)| running_time - *time);
         self.is_lagging = lag
             > if self.is_lagging {
                 RECOVERED_LAG

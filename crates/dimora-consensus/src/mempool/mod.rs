@@ -102,12 +102,12 @@ impl Mempool {
         }
         if let Some(location) = location {
             // In an overload the lanes' queues differ, so the own one says little about another's.
-            let own_delay = match self.window.is_congested(env.uptime()) {
+            let own_delay = match self.window.is_congested(env.running_time()) {
                 true => Duration::MAX,
-                false => self.window.get_queueing_delay(env.uptime()),
+                false => self.window.get_queueing_delay(env.running_time()),
             };
             self.resends
-                .hold_request(request, location, own_delay, env.uptime());
+                .hold_request(request, location, own_delay, env.running_time());
         } else {
             self.queue_request(env, request);
         }
@@ -128,15 +128,16 @@ impl Mempool {
     pub fn update_window(&mut self, env: &Environment, lanes: &Lanes) {
         let operations_per_s = lanes.get_protected_rate() as usize;
         let bytes_per_s = compute_window_bytes(0, operations_per_s);
-        self.window.protect_rate(bytes_per_s as f64, env.uptime());
-        self.window.classify_delay(env.uptime());
+        self.window
+            .protect_rate(bytes_per_s as f64, env.running_time());
+        self.window.classify_delay(env.running_time());
         self.window.set_share(lanes.get_own_share());
     }
 
     /// Call it whenever a lane's certified height may have risen.
     pub fn record_certified(&mut self, env: &Environment, lanes: &Lanes) {
         let own_height = lanes.own(env).certified().height;
-        self.window.record_certified(own_height, env.uptime());
+        self.window.record_certified(own_height, env.running_time());
     }
 
     pub fn record_block(&mut self, block: &Block) {
@@ -153,14 +154,21 @@ impl Mempool {
         self.resends
             .forget_answered_blocks(replies.certified_height());
         let quorum_height = replies.find_quorum_height(env.committee.quorum());
-        (self.execution_lag).record_sample(replies.executed_height(), quorum_height, env.uptime());
+        (self.execution_lag).record_sample(
+            replies.executed_height(),
+            quorum_height,
+            env.running_time(),
+        );
     }
 
     /// Queues the held resends whose batches in other lanes were not certified in time.
     pub fn release_held_resends(&mut self, env: &Environment, lanes: &Lanes) {
-        let is_stalled = !env.has_quorum || self.window.is_stalled(env.uptime());
-        self.resends.record_stall(is_stalled, env.uptime());
-        for request in self.resends.take_overdue_requests(lanes, env.uptime()) {
+        let is_stalled = !env.has_quorum || self.window.is_stalled(env.running_time());
+        self.resends.record_stall(is_stalled, env.running_time());
+        for request in self
+            .resends
+            .take_overdue_requests(lanes, env.running_time())
+        {
             self.queue_request(env, request);
         }
     }

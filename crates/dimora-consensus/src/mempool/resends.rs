@@ -43,7 +43,7 @@ pub struct Resends {
     /// The held requests with their deadlines, oldest first.
     held: VecDeque<(Arc<SignedRequest>, Duration)>,
     held_bytes: usize,
-    /// No hold ends before this uptime.
+    /// No hold ends before this running time.
     held_until: Duration,
     is_suspended: bool,
     /// The resends, held or certified, that this node has not queued, and the batch that each relies on.
@@ -137,21 +137,21 @@ impl Resends {
         request: Arc<SignedRequest>,
         location: Location,
         own_delay: Duration,
-        uptime: Duration,
+        running_time: Duration,
     ) {
         self.held_bytes += request.encoded_len();
         self.await_request(&request, location);
         self.held
-            .push_back((request, uptime + own_delay.min(MAX_HOLD_DURATION)));
+            .push_back((request, running_time + own_delay.min(MAX_HOLD_DURATION)));
     }
 
     /// Suspends the ends of the holds while a copy in the own lane would get no certificate either. They
     /// end between two stalls, so that recurring ones cannot hold a request for ever.
-    pub fn record_stall(&mut self, is_stalled: bool, uptime: Duration) {
+    pub fn record_stall(&mut self, is_stalled: bool, running_time: Duration) {
         self.is_suspended =
-            is_stalled && (self.is_suspended || uptime > self.held_until + MAX_HOLD_DURATION);
+            is_stalled && (self.is_suspended || running_time > self.held_until + MAX_HOLD_DURATION);
         if self.is_suspended {
-            self.held_until = uptime + MAX_HOLD_DURATION;
+            self.held_until = running_time + MAX_HOLD_DURATION;
         }
     }
 
@@ -159,11 +159,13 @@ impl Resends {
     pub fn take_overdue_requests(
         &mut self,
         lanes: &[Lane],
-        uptime: Duration,
+        running_time: Duration,
     ) -> Vec<Arc<SignedRequest>> {
         let mut overdue = Vec::new();
-        while uptime >= self.held_until
-            && let Some((request, _)) = self.held.pop_front_if(|(_, deadline)| *deadline <= uptime)
+        while running_time >= self.held_until
+            && let Some((request, _)) = self
+                .held
+                .pop_front_if(|(_, deadline)| *deadline <= running_time)
         {
             self.held_bytes -= request.encoded_len();
             let Some(location) = self.awaited.remove(&request.digest()) else {
@@ -184,8 +186,8 @@ impl Resends {
                 None => overdue.push(request),
             }
         }
-        if uptime >= self.purged_at + PURGE_INTERVAL {
-            self.purged_at = uptime;
+        if running_time >= self.purged_at + PURGE_INTERVAL {
+            self.purged_at = running_time;
             (self.awaited).retain(|_, location| !is_executed(&self.indexes, location));
             self.awaited.shrink_to(2 * self.awaited.len());
         }

@@ -46,7 +46,7 @@ impl Mempool {
             let batch = env.sign(Batch::new(env.node, parent, env.now.wall, requests));
             let byte_count =
                 compute_window_bytes(compute_batch_size(&batch), batch.operation_count());
-            (self.window).record_batch(batch.height(), byte_count, env.uptime());
+            (self.window).record_batch(batch.height(), byte_count, env.running_time());
             notices.append(lanes.append_own_batch(env, batch.clone(), outbox));
             outbox.send_after_commit(Recipient::All, PeerMessage::Batch(batch));
             if self.queue.is_empty() {

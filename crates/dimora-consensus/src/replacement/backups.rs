@@ -39,7 +39,7 @@ impl Replacement {
                 is_judging && (backup.committed()).is_none_or(|it| !it.proposal.cut.covers(heights))
             };
             let lag = &mut self.backup_lags[id.index()];
-            lag.update_subject(master_heights.clone(), is_behind, env.uptime());
+            lag.update_subject(master_heights.clone(), is_behind, env.running_time());
             let primary = backup.primary();
             let is_reachable = primary == env.node || peers[primary].is_voting(env.uptime());
             let limit = if is_reachable {
@@ -47,7 +47,10 @@ impl Replacement {
             } else {
                 UNREACHABLE_LAG_LIMIT
             };
-            if lag.find_overdue(limit + allowance, env.uptime()).is_some() {
+            if lag
+                .find_overdue(limit + allowance, env.running_time())
+                .is_some()
+            {
                 agreement.vote_for_view(id, backup.view().next_rotation(), outbox);
             }
         }

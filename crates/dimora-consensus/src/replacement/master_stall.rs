@@ -85,14 +85,17 @@ impl MasterStall {
         self.is_primary_late =
             !is_acceptable || watchdog.measure_unproposed_age(uptime) >= STALL_TIMEOUT;
 
-        let latencies = peers.measure_latencies(env, committer.get_sync_duration(uptime));
+        let latencies = peers.measure_latencies(env, committer.get_sync_duration(env));
         self.has_slow_voter = latencies.flatten().max() > Some(STALL_TIMEOUT);
 
         let master = agreement.master();
         let is_uncommitted = |height: &Height| *height > master.committed_height();
-        self.uncommitted
-            .update_subject(master.votes().prepare.height, is_uncommitted, uptime);
-        let wait = self.uncommitted.get_elapsed(uptime);
+        self.uncommitted.update_subject(
+            master.votes().prepare.height,
+            is_uncommitted,
+            env.running_time(),
+        );
+        let wait = self.uncommitted.get_elapsed(env.running_time());
         self.is_stalled = is_acceptable && wait >= STALL_TIMEOUT;
         let pacing_factor = wait.div_duration_f64(PACING_START);
         self.proposal_interval =
@@ -133,7 +136,7 @@ impl MasterStall {
     ) -> Option<InstanceProgress> {
         let height = *self
             .uncommitted
-            .find_overdue(COMMIT_ALLOWANCE, env.uptime())?;
+            .find_overdue(COMMIT_ALLOWANCE, env.running_time())?;
         let progress =
             peers[peer].get_progress(env.uptime())?.instances[InstanceId::MASTER.index()];
         let lacks_proposal =

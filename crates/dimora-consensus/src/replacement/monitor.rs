@@ -86,7 +86,7 @@ impl Replacement {
         let primary = agreement.master().primary();
         let is_primary = primary == env.node;
         let primary_role = (peers[primary].get_progress(env.uptime())).map(|it| it.role);
-        let sync_duration = committer.get_sync_duration(env.uptime());
+        let sync_duration = committer.get_sync_duration(env);
         let awaited_latency = self.measure_awaited_latency(env, sync_duration, agreement, peers);
         Conditions {
             is_primary_connected: is_primary || peers[primary].is_connected(),

@@ -56,9 +56,9 @@ impl Replacement {
             && env.has_quorum
             && (lacks_certificate(master, lanes) || agreement.holds_retiring_proposal(env));
         let timer = &mut self.unproven_timer;
-        timer.update_subject((), |()| is_unproven, env.uptime());
+        timer.update_subject((), |()| is_unproven, env.running_time());
         if timer
-            .find_overdue(CERTIFICATE_TIMEOUT, env.uptime())
+            .find_overdue(CERTIFICATE_TIMEOUT, env.running_time())
             .is_some()
         {
             self.resign_with_reason(

@@ -60,16 +60,16 @@ impl SelfHandover {
 
     /// Returns true if the primary must hand over now.
     fn poll_handover(&mut self, env: &Environment, shortfall: Shortfall) -> bool {
-        let uptime = env.uptime();
+        let running_time = env.running_time();
         let is_trailing = shortfall.block_count >= TRAILING_BLOCK_COUNT;
-        (self.trailing_timer).update_subject((), |()| is_trailing, uptime);
-        let elapsed = (uptime - self.polled_at).min(MAX_POLL_INTERVAL);
-        self.polled_at = uptime;
+        (self.trailing_timer).update_subject((), |()| is_trailing, running_time);
+        let elapsed = (running_time - self.polled_at).min(MAX_POLL_INTERVAL);
+        self.polled_at = running_time;
         let slow_commit_time =
             self.slow_commit_time
                 .record_sample(&SLOW_COMMITS, shortfall.commit_excess, elapsed);
-        let is_due = uptime >= self.earliest_handover_at
-            && (self.trailing_timer.get_elapsed(uptime) >= TRAILING_TIMEOUT
+        let is_due = env.uptime() >= self.earliest_handover_at
+            && (self.trailing_timer.get_elapsed(running_time) >= TRAILING_TIMEOUT
                 || slow_commit_time >= SLOW_COMMITS.budget);
         if is_due {
             self.trailing_timer.reset();
@@ -120,7 +120,7 @@ fn measure_commit_excess(env: &Environment, committer: &GroupCommitter, peers: &
         .filter(|(_, progress)| progress.role == Role::Voting)
         .map(|(_, progress)| Duration::from_millis(progress.sync_ms));
     find_nth_lowest(peer_durations, env.committee.quorum()).map_or(Duration::ZERO, |duration| {
-        (committer.get_sync_duration(env.uptime()))
+        (committer.get_sync_duration(env))
             .saturating_sub(duration.saturating_mul(COMMIT_DURATION_MULTIPLE))
     })
 }

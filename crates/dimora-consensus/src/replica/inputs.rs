@@ -52,7 +52,7 @@ impl Replica {
 
     fn handle_durable(&mut self) {
         // A tick restores the role first, or the next group commit would carry no proposal or vote.
-        if self.committer.is_disk_stalled(self.env.uptime()) {
+        if self.committer.is_disk_stalled(&self.env) {
             self.timers.expire(Timer::Tick);
         }
         self.recovery.handle_durable();
@@ -63,7 +63,7 @@ impl Replica {
             .committer
             .durable_height()
             .saturating_sub(previous_height);
-        (self.lanes).record_durable_blocks(block_count as usize, self.env.uptime());
+        (self.lanes).record_durable_blocks(block_count as usize, self.env.running_time());
     }
 
     fn handle_verified(&mut self, batch: &SignedBatch, is_valid: bool) {
@@ -76,7 +76,7 @@ impl Replica {
 
     fn handle_executed(&mut self, header: BlockHeader) {
         self.mempool.record_execution();
-        self.lanes.record_execution(self.env.uptime());
+        self.lanes.record_execution(self.env.running_time());
         let is_syncing = self.synchronizer.block_sync().is_active();
         let Self { env, outbox, .. } = self;
         (self.execution).handle_executed(env, header, is_syncing, &self.peers, outbox);

@@ -140,7 +140,7 @@ impl Replica {
 
 impl Core for Replica {
     fn handle_input(&mut self, input: Input, now: Now) {
-        self.env.now = now;
+        self.env.set_time(now);
         if !self.outbox.is_halted() {
             self.update_key_lease();
             self.route_input(input);
@@ -153,7 +153,7 @@ impl Core for Replica {
         is_resend: bool,
         now: Now,
     ) -> Admission {
-        self.env.now = now;
+        self.env.set_time(now);
         // The status reports the same count, so a node that shows a quorum also admits requests.
         let voting_node_count = self.peers.count_voting_nodes(&self.env, now.uptime);
         let has_quorum = voting_node_count >= self.env.committee.quorum();
@@ -172,7 +172,7 @@ impl Core for Replica {
     }
 
     fn poll_effect(&mut self, now: Now) -> Option<Effect> {
-        self.env.now = now;
+        self.env.set_time(now);
         self.update_key_lease();
         while !self.outbox.has_effects() && !self.outbox.is_halted() && self.run_next_step() {}
         self.outbox.pop_effect()

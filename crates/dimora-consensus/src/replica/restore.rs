@@ -1,5 +1,7 @@
 //! Builds a [`Replica`] from what its disk holds.
 
+use std::time::Duration;
+
 use dimora_types::{Cut, DecodeError, RecoveredState, Role};
 
 use super::{Replica, ReplicaOptions};
@@ -36,6 +38,7 @@ impl Replica {
             node: options.node,
             key: options.key,
             now,
+            paused_duration: Duration::ZERO,
             role: Role::Starting,
             has_quorum: false,
             are_heartbeats_requested: false,

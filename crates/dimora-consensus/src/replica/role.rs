@@ -35,7 +35,7 @@ impl Replica {
         let block_sync = self.synchronizer.block_sync();
         let is_behind = block_sync.is_far_behind()
             || block_sync.is_rejoining()
-            || self.committer.is_disk_stalled(self.env.uptime());
+            || self.committer.is_disk_stalled(&self.env);
         if is_behind {
             Role::CatchingUp
         } else {

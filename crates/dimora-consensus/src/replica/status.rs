@@ -45,7 +45,7 @@ impl Replica {
                 .map(|(_, peer)| peer.last_progress().map_or(0, |it| it.uptime_ms))
                 .collect(),
             key_changes: self.peers.key_lease().own_changes().clone(),
-            sync_ms: convert_to_ms(self.committer.get_sync_duration(uptime)),
+            sync_ms: convert_to_ms(self.committer.get_sync_duration(&self.env)),
         }
     }
 
@@ -87,7 +87,9 @@ impl Replica {
             recovering_lanes: self.lanes.list_recovering(&self.env),
             certification_baseline_ms: convert_to_ms(self.mempool.window().get_baseline()),
             certification_delay_ms: convert_to_ms(
-                self.mempool.window().get_queueing_delay(now.uptime),
+                self.mempool
+                    .window()
+                    .get_queueing_delay(self.env.running_time()),
             ),
             instances: instances.collect(),
             nodes,

@@ -58,7 +58,7 @@ impl Replica {
 
     fn sample_delays(&mut self) {
         let Self { env, peers, .. } = self;
-        peers.sample_delays(env, self.committer.get_sync_duration(env.uptime()));
+        peers.sample_delays(env, self.committer.get_sync_duration(env));
         let delivered_height = self.lanes.own(env).store().delivered().height;
         let certification_time = peers.estimate_certification_time(env, delivered_height);
         self.mempool.set_certification_time(certification_time);
@@ -81,11 +81,11 @@ impl Replica {
     fn limit_load(&mut self) {
         let Self { env, lanes, .. } = self;
         let master_primary = self.agreement.master().primary();
-        let is_congested = self.mempool.window().is_congested(env.uptime());
+        let is_congested = self.mempool.window().is_congested(env.running_time());
         lanes.assign_verification(env, master_primary, &self.peers, is_congested);
         let backlog = Backlog {
-            certificate_delay: self.mempool.window().get_queueing_delay(env.uptime()),
-            write_delay: self.committer.get_wait(env.uptime()),
+            certificate_delay: self.mempool.window().get_queueing_delay(env.running_time()),
+            write_delay: self.committer.get_wait(env),
             write_baseline: self.peers[env.node].get_sync_baseline(),
             master_delay: self.replacement.classify_master_delay(env),
         };

@@ -64,7 +64,7 @@ impl Replica {
         let Self { env, outbox, .. } = self;
         let is_idle = self.recovery.may_sign_vote_vectors(env)
             && !outbox.is_vote_vector_due()
-            && self.committer.get_wait(uptime).is_zero();
+            && self.committer.get_wait(env).is_zero();
         let Some(vote_vector) = self.peers[env.node].vote_vector().filter(|_| is_idle) else {
             return;
         };

@@ -82,8 +82,8 @@ impl FetchServer {
     ) {
         for message in messages {
             let is_urgent = matches!(message, PeerMessage::CutCertificate(_))
-                && committer.get_sync_duration(env.uptime()) > MAX_CERTIFICATE_WAIT;
-            let is_blocked = !is_urgent && committer.is_disk_stalled(env.uptime());
+                && committer.get_sync_duration(env) > MAX_CERTIFICATE_WAIT;
+            let is_blocked = !is_urgent && committer.is_disk_stalled(env);
             if is_blocked || !self.has_budget(env, peer) {
                 return;
             }
@@ -172,7 +172,7 @@ impl FetchServer {
         self.serve_messages(env, from, messages, committer, outbox);
         // A refused fetch is ended too, since the peer asks for nothing more until then.
         if let Some(id) = id
-            && !committer.is_disk_stalled(env.uptime())
+            && !committer.is_disk_stalled(env)
             && self.grant_end_of_answer(env, from)
         {
             outbox.send_after_commit(Recipient::Node(from), PeerMessage::EndOfAnswer(id));

@@ -79,50 +79,50 @@ impl ExecutorRate {
         self.block_count
     }
 
-    pub fn record_blocks(&mut self, block_count: usize, uptime: Duration) {
+    pub fn record_blocks(&mut self, block_count: usize, running_time: Duration) {
         if self.block_count == 0 {
-            self.started_at = uptime;
+            self.started_at = running_time;
         }
         self.block_count += block_count;
     }
 
     /// Notes that the oldest block, which has `operation_count` operations, is executed.
-    pub fn record_execution(&mut self, operation_count: usize, uptime: Duration) {
-        let busy_time = uptime - self.started_at;
+    pub fn record_execution(&mut self, operation_count: usize, running_time: Duration) {
+        let busy_time = running_time - self.started_at;
         let elapsed = busy_time + (self.started_at - self.executed_at) / IDLE_TIME_DIVISOR;
         let decay = MEMORY_DURATION.div_duration_f64(MEMORY_DURATION + elapsed);
         self.operation_sum = self.operation_sum * decay + operation_count as f64;
         self.busy_s = self.busy_s * decay + busy_time.as_secs_f64();
         self.block_count = self.block_count.saturating_sub(1);
-        self.executed_at = uptime;
-        self.started_at = uptime;
+        self.executed_at = running_time;
+        self.started_at = running_time;
     }
 
     /// Returns how long the executor still needs for its blocks, apart from `workload.released_count`.
-    pub fn estimate_delay(&self, workload: Workload, uptime: Duration) -> Duration {
-        let speed = self.estimate_speed(workload, uptime);
+    pub fn estimate_delay(&self, workload: Workload, running_time: Duration) -> Duration {
+        let speed = self.estimate_speed(workload, running_time);
         let finished_count =
-            (speed * self.get_running_s(uptime)).min(workload.running_count as f64);
+            (speed * self.get_running_s(running_time)).min(workload.running_count as f64);
         let queued_count = (workload.queued_count).saturating_sub(workload.released_count);
         Duration::from_secs_f64((queued_count as f64 - finished_count).max(0.0) / speed)
     }
 
-    pub fn update_rate(&mut self, workload: Workload, uptime: Duration) -> f64 {
-        let speed = self.estimate_speed(workload, uptime);
-        let delay = self.estimate_delay(workload, uptime);
+    pub fn update_rate(&mut self, workload: Workload, running_time: Duration) -> f64 {
+        let speed = self.estimate_speed(workload, running_time);
+        let delay = self.estimate_delay(workload, running_time);
         let whole_queue = Workload {
             released_count: 0,
             ..workload
         };
-        if self.estimate_delay(whole_queue, uptime) > TARGET_DELAY {
-            self.congested_until = uptime + CONGESTION_DURATION;
+        if self.estimate_delay(whole_queue, running_time) > TARGET_DELAY {
+            self.congested_until = running_time + CONGESTION_DURATION;
         }
         let is_stalled = self.block_count == 0
-            && uptime >= self.executed_at + STALL_DURATION
+            && running_time >= self.executed_at + STALL_DURATION
             && workload.total_count as f64 >= speed * STALL_DURATION.as_secs_f64();
         let factor = if is_stalled || delay > MAX_DELAY {
             STALL_FACTOR
-        } else if uptime < self.congested_until {
+        } else if running_time < self.congested_until {
             let excess_s = delay.as_secs_f64() - TARGET_DELAY.as_secs_f64();
             MIN_FACTOR.max(1.0 - excess_s / CORRECTION_TIME.as_secs_f64())
         } else {
@@ -131,20 +131,20 @@ impl ExecutorRate {
         self.min_rate.max(speed * factor)
     }
 
-    fn get_running_s(&self, uptime: Duration) -> f64 {
+    fn get_running_s(&self, running_time: Duration) -> f64 {
         match self.block_count {
             0 => 0.0,
-            _ => (uptime - self.started_at).as_secs_f64(),
+            _ => (running_time - self.started_at).as_secs_f64(),
         }
     }
 
     /// A block that takes longer than expected lowers the estimate before it ends.
-    fn estimate_speed(&self, workload: Workload, uptime: Duration) -> f64 {
+    fn estimate_speed(&self, workload: Workload, running_time: Duration) -> f64 {
         let prior_s = PRIOR_DURATION.as_secs_f64();
         let operation_sum = self.operation_sum + self.idle_speed * prior_s;
         let busy_s = self.busy_s + prior_s;
-        let max_speed =
-            (operation_sum + workload.running_count as f64) / (busy_s + self.get_running_s(uptime));
+        let max_speed = (operation_sum + workload.running_count as f64)
+            / (busy_s + self.get_running_s(running_time));
         max_speed.min(operation_sum / busy_s)
     }
 }

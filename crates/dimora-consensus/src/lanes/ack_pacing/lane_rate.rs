@@ -102,12 +102,12 @@ impl LaneRate {
 
     /// Call it instead of [`Self::update_limit`] while this node lacks a quorum. Certificates are then late
     /// and all lanes idle, which is no queue, and the backlog will need the greatest limit at once.
-    pub fn record_outage(&mut self, uptime: Duration) {
+    pub fn record_outage(&mut self, running_time: Duration) {
         *self = Self {
             limit: self.limit.max(self.get_max_limit()),
             exempt_limit: self.exempt_limit,
-            sampled_at: uptime,
-            period_started_at: uptime,
+            sampled_at: running_time,
+            period_started_at: running_time,
             ..Self::new(self.min_limit)
         };
     }
@@ -122,15 +122,15 @@ impl LaneRate {
         accounts: &mut [&mut RateAccount],
         own_index: usize,
         delay: Duration,
-        uptime: Duration,
+        running_time: Duration,
     ) {
-        let elapsed = uptime - std::mem::replace(&mut self.sampled_at, uptime);
+        let elapsed = running_time - std::mem::replace(&mut self.sampled_at, running_time);
         for account in accounts.iter_mut() {
             account.decay_recent_rate(elapsed);
         }
         self.record_delay(delay, elapsed);
         self.follow_correct_lanes(accounts, elapsed);
-        let period = uptime - self.period_started_at;
+        let period = running_time - self.period_started_at;
         if period >= PERIOD {
             let rates = accounts.iter_mut().map(|it| it.finish_period(period));
             let rates: Vec<_> = rates.collect();
@@ -145,7 +145,7 @@ impl LaneRate {
             );
             self.exempt_limit = self.min_limit.max(exempt_rate * EXEMPT_RATE_FACTOR);
             self.limit = self.limit.max(self.exempt_limit);
-            self.period_started_at = uptime;
+            self.period_started_at = running_time;
             self.delay_sum = Duration::ZERO;
             self.sample_count = 0;
             self.is_disk_late = false;

@@ -76,7 +76,7 @@ pub struct AckPacer {
     protected_rate: f64,
     own_share: Option<LaneShare>,
     own_lane_paced_until: Duration,
-    /// The uptime at which this node last lacked a quorum.
+    /// The running time at which this node last lacked a quorum.
     outage_ended_at: Duration,
     updated_at: Duration,
 }
@@ -120,13 +120,15 @@ impl AckPacer {
             };
             total_load = total_load.add_load(load);
             let pacing = &mut lane.pacing;
-            pacing.unordered.record_sample(load, delay, env.uptime());
+            pacing
+                .unordered
+                .record_sample(load, delay, env.running_time());
             let allowance = (pacing.unordered).compute_allowance(budget, delay);
             pacing.allowance_bytes = allowance.bytes;
             pacing.limit = budget.add_load(allowance);
         }
         self.unordered
-            .record_sample(total_load, delay, env.uptime());
+            .record_sample(total_load, delay, env.running_time());
     }
 
     fn measure_workload(&self, lanes: &mut [Lane]) -> Workload {
@@ -144,15 +146,15 @@ impl AckPacer {
     }
 
     pub fn update_limits(&mut self, env: &Environment, backlog: Backlog, lanes: &mut [Lane]) {
-        let uptime = env.uptime();
+        let running_time = env.running_time();
         self.update_budgets(env, backlog.master_delay, lanes);
         let workload = self.measure_workload(lanes);
-        let total_rate = self.executor.update_rate(workload, uptime);
+        let total_rate = self.executor.update_rate(workload, running_time);
         // No peer can lengthen a write but by its batches, so only a slow disk gets an allowance for it.
         let write_allowance = DELAY_ALLOWANCE.min(backlog.write_baseline * 2);
         let delay = (backlog.certificate_delay)
-            .min(uptime - self.outage_ended_at)
-            .max(self.executor.estimate_delay(workload, uptime))
+            .min(running_time - self.outage_ended_at)
+            .max(self.executor.estimate_delay(workload, running_time))
             .saturating_sub(DELAY_ALLOWANCE)
             .max(backlog.write_delay.saturating_sub(write_allowance));
         if backlog.write_delay > DELAY_ALLOWANCE {
@@ -161,21 +163,21 @@ impl AckPacer {
         let accounts = lanes.iter_mut().map(|lane| &mut lane.pacing.rate_account);
         let mut accounts: Vec<_> = accounts.collect();
         if env.has_quorum {
-            (self.lane_rate).update_limit(&mut accounts, env.node.index(), delay, uptime);
+            (self.lane_rate).update_limit(&mut accounts, env.node.index(), delay, running_time);
         } else {
-            self.outage_ended_at = uptime;
-            self.lane_rate.record_outage(uptime);
+            self.outage_ended_at = running_time;
+            self.lane_rate.record_outage(running_time);
         }
         self.lane_rate.cap_limit(total_rate);
         if !accounts[env.node.index()].has_credit() {
-            self.own_lane_paced_until = uptime + PACED_DURATION;
+            self.own_lane_paced_until = running_time + PACED_DURATION;
         }
-        let is_paced = uptime < self.own_lane_paced_until;
+        let is_paced = running_time < self.own_lane_paced_until;
         self.protected_rate = match is_paced {
             true => 0.0,
             false => compute_protected_rate(&accounts, env.node.index()),
         };
-        self.refill_accounts(&mut accounts, total_rate, uptime);
+        self.refill_accounts(&mut accounts, total_rate, running_time);
         let own_account = &lanes[env.node.index()].pacing.rate_account;
         self.own_share = is_paced.then_some(LaneShare {
             operations_per_s: own_account.max_refill_rate,
@@ -196,10 +198,10 @@ impl AckPacer {
         &mut self,
         accounts: &mut [&mut RateAccount],
         total_rate: f64,
-        uptime: Duration,
+        running_time: Duration,
     ) {
-        let elapsed = uptime - self.updated_at;
-        self.updated_at = uptime;
+        let elapsed = running_time - self.updated_at;
+        self.updated_at = running_time;
         let burst_count = total_rate * BURST_DURATION.as_secs_f64();
         let max_credit = burst_count.min(self.lane_rate.get_max_credit());
         let limit = self.lane_rate.get_current_limit();

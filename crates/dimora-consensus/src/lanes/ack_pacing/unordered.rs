@@ -32,10 +32,10 @@ pub struct UnorderedLoad {
 }
 
 impl UnorderedLoad {
-    pub fn record_sample(&mut self, load: Load, delay: MasterDelay, uptime: Duration) {
-        if uptime >= self.period_end {
+    pub fn record_sample(&mut self, load: Load, delay: MasterDelay, running_time: Duration) {
+        if running_time >= self.period_end {
             self.peaks = [self.peaks[1], Load::default()];
-            self.period_end = uptime + PEAK_PERIOD;
+            self.period_end = running_time + PEAK_PERIOD;
         }
         if delay != MasterDelay::Normal {
             self.peaks[1] = self.peaks[1].combine_with(load, usize::max);

@@ -146,3 +146,29 @@ fn pause_of_the_primary_at_half_the_capacity_fails_no_request() -> TestResult {
     assert_eq!(simulation.record().failed_attempts.len(), 0);
     Ok(())
 }
+
+/// The pause interrupts a block, a group commit and a certificate, none of which was slow.
+#[test]
+fn pause_of_all_nodes_does_not_limit_the_load_after_it() -> TestResult {
+    let mut simulation = start_banks_without_retries();
+    let loads = start_zipf_load(&mut simulation, CAPACITY_PER_S * 9 / 10, 1);
+    simulation.run_for(from_s(3))?;
+    loads.into_iter().for_each(|id| simulation.stop_load(id));
+    let nodes: Vec<_> = simulation.committee().nodes().collect();
+    for node in nodes {
+        simulation.start_fault(Fault::Pause { node });
+    }
+    simulation.run_for(from_s(30))?;
+    simulation.heal_benign_faults();
+    simulation.run_for(from_s(1))?;
+    let transfers_per_s = CAPACITY_PER_S * 3 / 4;
+    start_zipf_load(&mut simulation, transfers_per_s, 1);
+    let start = simulation.now() + from_s(1);
+    simulation.run_for(from_s(4))?;
+    let receipts_per_s = count_receipts(&simulation, start..simulation.now()) as u32 / 3;
+    assert!(
+        receipts_per_s >= transfers_per_s * 9 / 10,
+        "{receipts_per_s} of {transfers_per_s} transfers/s settle"
+    );
+    Ok(())
+}
