@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::{Cause, Committee, Complaint, Endorsement, NodeId, Proof, Signed, Timestamp};
-use dimora_watchdog::is_violation;
+use dimora_watchdog::Thresholds;
 
 use crate::limits::ENDORSEMENT_TIMEOUT;
 
@@ -52,6 +52,7 @@ impl Tally {
     pub fn build_proof(
         &self,
         committee: &Committee,
+        thresholds: Thresholds,
         elapsed: Duration,
         unconfirmed_timeout: Duration,
     ) -> Option<Proof> {
@@ -59,7 +60,7 @@ impl Tally {
         let statement = self.proofs.values().next_back();
         let statement_count = statement.map_or(0, |proof| self.count_endorsers(proof.get_cause()));
         let findings = (self.endorsements.values()).filter_map(|it| it.finding.as_ref());
-        let finding_count = findings.filter(|it| is_violation(it)).count();
+        let finding_count = findings.filter(|it| thresholds.is_violation(it)).count();
         let missing_count = committee.node_count() - self.endorsements.len();
         // The missing nodes can then confirm neither complaints as the cause nor further findings.
         let is_decided = statement_count >= committee.quorum()

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use dimora_types::{Attestation, Committee, Digest, Evidence, Proof, Signed};
 use serde::{Deserialize, Serialize};
 
-use crate::verdict::{EvidenceError, Verdict, find_commonest_rule, verify_evidence};
+use crate::thresholds::Thresholds;
+use crate::verdict::{EvidenceError, Verdict, find_commonest_rule, verify_evidence_with};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Format {
@@ -18,6 +19,14 @@ enum Format {
     Version2,
     #[serde(rename = "dimora-evidence-3")]
     Version3,
+}
+
+impl Format {
+    fn get_thresholds(self) -> Thresholds {
+        match self {
+            Self::Version1 | Self::Version2 | Self::Version3 => Thresholds::Version1,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,7 +44,8 @@ pub struct EvidenceFile {
 impl EvidenceFile {
     /// Returns a file of format 2, which [`Self::add_attestation`] turns into one of format 3.
     pub fn new(evidence: Evidence, committee: &Committee) -> Result<Self, EvidenceError> {
-        let verdict = verify_evidence(&evidence, committee)?;
+        let verdict =
+            verify_evidence_with(&evidence, committee, Format::Version2.get_thresholds())?;
         Ok(Self {
             format: Format::Version2,
             cluster_id: *committee.cluster_id(),
@@ -84,7 +94,8 @@ impl EvidenceFile {
         if self.cluster_id != *committee.cluster_id() {
             return Err(EvidenceError::WrongCluster(self.cluster_id));
         }
-        let verdict = verify_evidence(&self.evidence, committee)?;
+        let verdict =
+            verify_evidence_with(&self.evidence, committee, self.format.get_thresholds())?;
         let mut expected = verdict.clone();
         if let (Format::Version1, Some((_, rule))) =
             (self.format, find_commonest_rule(&verdict.witnesses))

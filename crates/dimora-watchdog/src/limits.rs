@@ -1,9 +1,7 @@
-//! The thresholds of the rules. They are protocol constants and not settings, because evidence is
-//! verified against them and because nodes with different thresholds would veto each other.
+//! The limits of the rules. They are protocol constants and not settings, because nodes with different
+//! limits would veto each other. None may fall below its threshold in [`crate::Thresholds`].
 
 use std::time::Duration;
-
-use dimora_types::Rule;
 
 /// Limits of the `lag` rule: time spent with a lag above `margin` accumulates up to `budget`, and
 /// leaks at 1/`leak_divisor` of the time spent below it.
@@ -126,23 +124,3 @@ pub const MAX_NEW_VIEW_TIMEOUT: Duration = Duration::from_secs(15);
 pub const SUSPENDED_NEW_VIEW_TIMEOUT: Duration = MAX_LATENCY.saturating_add(Duration::from_secs(2));
 /// The part of `NEW_VIEW_TIMEOUT` that may pass before 2f+1 view changes have arrived.
 pub const VIEW_CHANGE_EXCHANGE: Duration = Duration::from_millis(100);
-
-/// Returns the least `measured_ms` with which a correct node complains under `rule`, or `None` if
-/// `rule` rests on a proof and not on complaints.
-pub fn get_threshold(rule: Rule) -> Option<Duration> {
-    match rule {
-        Rule::Lag => Some(LAG.budget),
-        Rule::BankLatency => Some(BANK_OVERTAKE),
-        Rule::Overtake => Some(OVERTAKE),
-        Rule::Throughput => Some(THROUGHPUT_LAG_GROWTH * (THROUGHPUT_SEGMENT_COUNT as u32 - 1)),
-        Rule::RequestAge => Some(REQUEST_AGE),
-        Rule::Unreachable => Some(Duration::ZERO),
-        Rule::NoProgress => Some(NEW_VIEW_TIMEOUT),
-        Rule::Deadline => Some(DEADLINE),
-        Rule::Misbehavior
-        | Rule::Handover
-        | Rule::Resignation
-        | Rule::Mixed
-        | Rule::Unconfirmed => None,
-    }
-}

@@ -13,11 +13,11 @@ use std::sync::Arc;
 
 use dimora_types::{
     BankId, Committee, Complaint, Digest, Endorsement, Evidence, Finding, InstanceId, NodeId,
-    Proof, ResignationReason, Rule, Signed, Timestamp, View, are_contradictory, convert_to_ms,
+    Proof, ResignationReason, Rule, Signed, Timestamp, View, are_contradictory,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::limits::get_threshold;
+use crate::thresholds::Thresholds;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvidenceError {
@@ -98,9 +98,18 @@ pub struct Witness {
     pub best_backup_transfers_per_s: u64,
 }
 
+/// Verifies evidence of the current rule version.
 pub fn verify_evidence(
     evidence: &Evidence,
     committee: &Committee,
+) -> Result<Verdict, EvidenceError> {
+    verify_evidence_with(evidence, committee, Thresholds::CURRENT)
+}
+
+pub fn verify_evidence_with(
+    evidence: &Evidence,
+    committee: &Committee,
+    thresholds: Thresholds,
 ) -> Result<Verdict, EvidenceError> {
     let committee = &*committee.at_view(evidence.view);
     let view = evidence.view;
@@ -136,7 +145,9 @@ pub fn verify_evidence(
                 return Err(EvidenceError::TooFewEndorsements { found, required });
             }
         }
-        Proof::Complaints(complaints) => judge_complaints(complaints, committee, &mut verdict)?,
+        Proof::Complaints(complaints) => {
+            judge_complaints(complaints, committee, thresholds, &mut verdict)?
+        }
         Proof::Misbehavior { first, second } => {
             for proposal in [first, second] {
                 check_message(proposal, proposal.view.master, view, committee)?;
@@ -176,7 +187,8 @@ pub fn verify_evidence(
             .iter()
             .filter_map(|it| Some((it.signer(), it.content().finding.as_ref()?)));
         // At most f findings may all be false, so they are left out.
-        let has_findings = add_findings(findings.collect(), committee, &mut verdict).is_ok();
+        let has_findings =
+            add_findings(findings.collect(), committee, thresholds, &mut verdict).is_ok();
         if is_unconfirmed && !has_findings {
             return Err(EvidenceError::TooFewEndorsements { found, required });
         }
@@ -238,6 +250,7 @@ fn check_message<T>(
 fn judge_complaints(
     complaints: &[Arc<Signed<Complaint>>],
     committee: &Committee,
+    thresholds: Thresholds,
     verdict: &mut Verdict,
 ) -> Result<(), EvidenceError> {
     let mut by_signer = BTreeMap::new();
@@ -255,7 +268,7 @@ fn judge_complaints(
     if found < required {
         return Err(EvidenceError::TooFewComplaints { found, required });
     }
-    add_findings(by_signer, committee, verdict)?;
+    add_findings(by_signer, committee, thresholds, verdict)?;
     let mut times: Vec<_> = complaints
         .iter()
         .map(|complaint| complaint.issued_at)
@@ -269,18 +282,14 @@ fn judge_complaints(
     Ok(())
 }
 
-/// Returns true if the measurement of `finding` reaches the threshold of its rule.
-pub fn is_violation(finding: &Finding) -> bool {
-    get_threshold(finding.rule).is_some_and(|limit| finding.measured_ms >= convert_to_ms(limit))
-}
-
 /// Sets the witnesses, banks and lanes of `verdict`, if f+1 findings reach their rule's threshold.
 fn add_findings(
     mut by_signer: BTreeMap<NodeId, &Finding>,
     committee: &Committee,
+    thresholds: Thresholds,
     verdict: &mut Verdict,
 ) -> Result<(), EvidenceError> {
-    by_signer.retain(|_, finding| is_violation(finding));
+    by_signer.retain(|_, finding| thresholds.is_violation(finding));
     let found = by_signer.len();
     let required = committee.weak_quorum();
     if found < required {

@@ -7,7 +7,7 @@ use dimora_types::{
     Committee, Digest, Endorsement, Evidence, NodeId, Outcome, Proof, RequestFailure, Signed,
     Submitter, Timestamp, View,
 };
-use dimora_watchdog::verify_evidence;
+use dimora_watchdog::{Thresholds, verify_evidence_with};
 
 use super::Execution;
 use crate::limits::{ENDORSEMENT_TIMEOUT, MAX_EVIDENCE_VIEW_AGE, UNCONFIRMED_TIMEOUT};
@@ -38,7 +38,15 @@ impl<S: LedgerStore> Execution<'_, S> {
             return Outcome::EvidenceRecorded;
         }
         let committee = self.build_committee();
-        let verify = || verify_submission(node, evidence, &committee.without_revoked_keys());
+        let thresholds = Thresholds::select(self.ledger.version);
+        let verify = || {
+            verify_submission(
+                node,
+                evidence,
+                &committee.without_revoked_keys(),
+                thresholds,
+            )
+        };
         let Some((endorsement, proof)) = self.failures.verify(submitter, request_digest, verify)
         else {
             return INVALID;
@@ -66,6 +74,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         // The previous primary may have withheld submissions until it was replaced.
         let is_new_view = uses_running_time
             && std::mem::replace(&mut self.ledger.last_view, self.view) != self.view;
+        let thresholds = Thresholds::select(self.ledger.version);
         for view in ended_views.collect::<Vec<_>>() {
             let ended_at = self.ledger.tallies[&view].ended_at.filter(|_| !is_new_view);
             if ended_at.is_none() {
@@ -78,13 +87,17 @@ impl<S: LedgerStore> Execution<'_, S> {
                 false => time.duration_since(ended_at.unwrap_or(time)),
             };
             let committee = self.ledger.cluster.committee();
-            let proof =
-                self.ledger.tallies[&view].build_proof(committee, elapsed, unconfirmed_timeout);
+            let proof = self.ledger.tallies[&view].build_proof(
+                committee,
+                thresholds,
+                elapsed,
+                unconfirmed_timeout,
+            );
             if proof.is_some() || !is_recent(view, self.view) {
                 self.ledger.tallies.get_mut().remove(&view);
             }
             if let Some(evidence) = proof.map(|proof| Evidence { view, proof })
-                && verify_evidence(&evidence, &self.build_committee()).is_ok()
+                && verify_evidence_with(&evidence, &self.build_committee(), thresholds).is_ok()
             {
                 self.record_evidence(&evidence);
             }
@@ -99,7 +112,9 @@ impl<S: LedgerStore> Execution<'_, S> {
         evidence: &Evidence,
     ) -> Outcome {
         let committee = self.build_committee();
-        let verify = || verify_evidence(evidence, &committee.without_revoked_keys()).ok();
+        let thresholds = Thresholds::select(self.ledger.version);
+        let verify =
+            || verify_evidence_with(evidence, &committee.without_revoked_keys(), thresholds).ok();
         if self.failures.contains(submitter)
             || self
                 .failures
@@ -141,6 +156,7 @@ fn verify_submission(
     node: NodeId,
     evidence: &Evidence,
     committee: &Committee,
+    thresholds: Thresholds,
 ) -> Option<(Arc<Signed<Endorsement>>, Proof)> {
     let (proof, [endorsement]) = evidence.proof.split_endorsements() else {
         return None;
@@ -154,7 +170,8 @@ fn verify_submission(
         (_, Proof::Endorsed { .. }) => false,
         (None, proof) => *proof == Proof::Complaints(Vec::new()),
         (Some(cause), proof) => {
-            cause == proof.get_cause() && verify_evidence(&unendorsed, committee).is_ok()
+            cause == proof.get_cause()
+                && verify_evidence_with(&unendorsed, committee, thresholds).is_ok()
         }
     };
     is_valid.then(|| (endorsement.clone(), unendorsed.proof))
