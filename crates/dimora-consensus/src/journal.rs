@@ -45,6 +45,10 @@ pub enum JournalRecord {
     Proof(Arc<Evidence>),
     /// The acks and votes that bind the node, where its last signed vote vector shows fewer.
     WithheldVoteVector(VoteVector),
+    /// The time until the node may hand the master over by itself. Time during which it is down does not count.
+    HandoverCooldown {
+        remaining_ms: u64,
+    },
 }
 
 impl JournalRecord {
@@ -90,6 +94,7 @@ impl JournalRecord {
                 (lanes.len(), instances.len()) == (node_count, instance_count)
             }
             Self::Cooldown { .. }
+            | Self::HandoverCooldown { .. }
             | Self::DataLost
             | Self::UnconfirmedStart { .. }
             | Self::Proof(_) => true,

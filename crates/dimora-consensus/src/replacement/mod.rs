@@ -244,6 +244,7 @@ impl Replacement {
         self.watchdog
             .record_view(agreement.get_view(), env.uptime());
         outbox.push_journal_record(self.build_cooldown_record(env));
+        outbox.push_journal_record(self.build_handover_record(env));
         notices
     }
 }

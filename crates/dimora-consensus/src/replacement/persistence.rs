@@ -1,4 +1,4 @@
-//! The replacement's part of the journal: the cooldown, and the evidence that is not yet in the ledger.
+//! The replacement's part of the journal: the cooldowns, and the evidence that is not yet in the ledger.
 
 use std::time::Duration;
 
@@ -15,6 +15,12 @@ impl Replacement {
         JournalRecord::Cooldown {
             remaining_ms: convert_to_ms(self.watchdog.get_cooldown_remaining(env.uptime())),
             is_pending: self.watchdog.is_cooldown_pending(),
+        }
+    }
+
+    pub fn build_handover_record(&self, env: &Environment) -> JournalRecord {
+        JournalRecord::HandoverCooldown {
+            remaining_ms: convert_to_ms(self.self_handover.get_cooldown_remaining(env)),
         }
     }
 
@@ -46,6 +52,10 @@ impl Replacement {
                     let remaining = Duration::from_millis(*remaining_ms);
                     self.watchdog
                         .restore_cooldown(remaining, *is_pending, env.uptime());
+                }
+                JournalRecord::HandoverCooldown { remaining_ms } => {
+                    let remaining = Duration::from_millis(*remaining_ms);
+                    self.self_handover.restore_cooldown(env, remaining);
                 }
                 JournalRecord::Proof(evidence)
                     if matches!(evidence.proof, Proof::Endorsed { .. }) =>

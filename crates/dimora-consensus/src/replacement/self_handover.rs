@@ -58,6 +58,14 @@ impl SelfHandover {
         };
     }
 
+    pub fn get_cooldown_remaining(&self, env: &Environment) -> Duration {
+        self.earliest_handover_at.saturating_sub(env.uptime())
+    }
+
+    pub fn restore_cooldown(&mut self, env: &Environment, remaining: Duration) {
+        self.earliest_handover_at = env.uptime() + remaining.min(COOLDOWN);
+    }
+
     /// Returns true if the primary must hand over now.
     fn poll_handover(&mut self, env: &Environment, shortfall: Shortfall) -> bool {
         let running_time = env.running_time();

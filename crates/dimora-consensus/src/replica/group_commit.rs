@@ -89,6 +89,7 @@ impl Replica {
         let mut records = vec![
             (self.recovery).build_floor_record(&self.lanes, &self.agreement),
             self.replacement.build_cooldown_record(&self.env),
+            self.replacement.build_handover_record(&self.env),
         ];
         records.extend(self.recovery.build_start_record());
         records.extend(self.replacement.build_proof_records(&self.agreement));

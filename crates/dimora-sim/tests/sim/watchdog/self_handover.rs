@@ -3,7 +3,7 @@
 use dimora_sim::{CrashKind, Fault, Simulation};
 use dimora_types::{NodeId, Rule};
 
-use super::fixture::start_steady_load;
+use super::fixture::{list_nodes, start_steady_load};
 use crate::support::*;
 
 fn slow_disks(simulation: &mut Simulation, node_indexes: &[u8], delay_ms: u64) {
@@ -24,6 +24,25 @@ fn primary_with_slow_group_commits_hands_over_and_its_successor_does_not() -> Te
     simulation.run_for(from_s(10))?;
     assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
     assert!(simulation.get_longest_wait() < from_s(1));
+    Ok(())
+}
+
+/// The first start reads the record of the view's end, and the second one that of a checkpoint.
+#[test]
+fn restarts_allow_no_second_handover_within_ten_minutes() -> TestResult {
+    let mut simulation = start_steady_load(4)?;
+    for _ in 0..3 {
+        let primary = simulation.get_master_primary();
+        slow_disks(&mut simulation, &[primary.0], 70);
+        simulation.run_for(from_s(4))?;
+        assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
+        simulation.heal_benign_faults();
+        for node in list_nodes(&simulation) {
+            simulation.restart_node(node, CrashKind::Kill, from_ms(300));
+        }
+        simulation.run_for(from_s(2))?;
+        simulation.check_progress(from_s(5))?;
+    }
     Ok(())
 }
 
