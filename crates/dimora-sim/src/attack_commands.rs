@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use dimora_sim::adversary::coalition::Attack;
-use dimora_sim::{Candidate, Checks, Property, Search, Trial};
+use dimora_sim::{Candidate, Checks, Harm, Property, Search, Trial};
 use dimora_types::convert_to_ms;
 
 fn parse_node_count() -> impl TypedValueParser<Value = usize> {
@@ -46,6 +46,8 @@ pub struct SearchArguments {
     nodes: usize,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    #[arg(long, default_value = "wait")]
+    harm: Harm,
     /// The most generations, of 32 trials each.
     #[arg(long, default_value = "30")]
     generations: NonZeroUsize,
@@ -102,8 +104,9 @@ pub fn run_attack(arguments: &AttackArguments) -> Result<bool> {
         println!("in view {view} only node {node} did not complain");
     }
     println!(
-        "longest wait {:.2?}, {} receipts, {} unanswered, {} refusals, {} blocks",
+        "longest wait {:.2?}, {}/1000 of the load lost, {} receipts, {} unanswered, {} refusals, {} blocks",
         run.get_longest_wait(),
+        run.compute_lost_per_mille(),
         record.completions.len(),
         simulation.pending_request_count(),
         record.refusal_count,
@@ -121,12 +124,12 @@ pub fn run_attack(arguments: &AttackArguments) -> Result<bool> {
     Ok(run.result.is_ok())
 }
 
-/// Prints one line of JSON for each trial that violates an invariant, or else for the longest wait and
-/// for the one nearest to its bound. Returns true if every trial is within all checks.
+/// Prints one line of JSON for each trial that violates an invariant, or else for the greatest loss of
+/// throughput, or the longest wait and the one nearest to its bound. Returns true if every trial is within all checks.
 pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
     let thread_count = arguments.jobs.map_or(0, usize::from);
     (rayon::ThreadPoolBuilder::new().num_threads(thread_count)).build_global()?;
-    let mut search = Search::new(arguments.seed, arguments.nodes);
+    let mut search = Search::new(arguments.seed, arguments.nodes, arguments.harm);
     let is_expected = |candidate: &&Candidate| {
         let property = candidate.violation.as_ref().map(|it| it.property);
         property.is_some() && (arguments.until.is_none() || arguments.until == property)
@@ -142,8 +145,12 @@ pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
     let mut reported: Vec<_> = candidates.clone().filter(is_expected).collect();
     if reported.is_empty() {
         let valid = candidates.clone().filter(|it| it.violation.is_none());
-        reported.extend(valid.clone().max_by_key(|it| it.longest_wait));
-        reported.extend(valid.max_by_key(|it| it.compute_wait_per_mille()));
+        if arguments.harm == Harm::Throughput {
+            reported.extend(valid.max_by_key(|it| it.lost_per_mille));
+        } else {
+            reported.extend(valid.clone().max_by_key(|it| it.longest_wait));
+            reported.extend(valid.max_by_key(|it| it.compute_wait_per_mille()));
+        }
         reported.dedup_by_key(|candidate| candidate.index);
     }
     for candidate in reported {
@@ -152,25 +159,25 @@ pub fn run_search(arguments: &SearchArguments) -> Result<bool> {
             "violation": candidate.violation.as_ref().map(ToString::to_string),
             "longest_wait_ms": convert_to_ms(candidate.longest_wait),
             "max_wait_ms": convert_to_ms(candidate.trial.get_max_wait()),
+            "lost_per_mille": candidate.lost_per_mille,
             "trial": candidate.trial,
         });
         println!("{line}");
     }
-    let is_harmless =
-        |it: &Candidate| it.violation.is_none() && it.longest_wait <= it.trial.get_max_wait();
-    Ok(search.candidates.iter().all(is_harmless))
+    Ok(search.candidates.iter().all(Candidate::is_harmless))
 }
 
 fn print_progress(search: &Search) {
     let candidates = search.candidates.iter();
     eprintln!(
-        "{} trials: longest wait {:.2?}, {} with a veto, up to {} complaints about a correct primary",
+        "{} trials: longest wait {:.2?}, up to {}/1000 of the load lost, {} with a veto, up to {} complaints about a correct primary",
         candidates.len(),
         candidates
             .clone()
             .map(|it| it.longest_wait)
             .max()
             .unwrap_or_default(),
+        (candidates.clone().map(|it| it.lost_per_mille).max()).unwrap_or(0),
         candidates.clone().filter(|it| it.has_veto).count(),
         candidates
             .clone()

@@ -42,6 +42,6 @@ pub use fingerprint::Fingerprint;
 pub use network::{LinkConditions, Topology};
 pub use random::Random;
 pub use record::{Completion, FailedAttempt, Record, Replacement};
-pub use search::{Candidate, Checks, Search, Trial, TrialRun};
+pub use search::{Candidate, Checks, Harm, Search, Trial, TrialRun};
 pub use simulation::Simulation;
 pub use violation::{Property, Violation};

@@ -115,6 +115,29 @@ pub fn draw_strategy(random: &mut Random) -> Strategy {
     }
 }
 
+fn draw_slow_ordering(random: &mut Random) -> Step {
+    let mut ordering = Ordering {
+        duration_ms: draw_duration_ms(random),
+        interval_ms: random.draw_range(0..=32) * 50,
+        ..Ordering::default()
+    };
+    (0..random.draw_index(3)).for_each(|_| mutate_ordering(&mut ordering, random));
+    Step::Order(ordering)
+}
+
+/// Returns a strategy whose primary goes on ordering, and so may keep its view.
+pub fn draw_lasting_strategy(random: &mut Random) -> Strategy {
+    let mut cycle = vec![draw_slow_ordering(random)];
+    cycle.extend(draw_list(2, draw_slow_ordering, random));
+    Strategy {
+        tactics: draw_list(3, draw_tactic, random),
+        terms: vec![Term {
+            cycle,
+            ..Term::default()
+        }],
+    }
+}
+
 /// Inserts, removes or replaces one element.
 fn mutate_list<T>(
     list: &mut Vec<T>,

@@ -6,7 +6,7 @@ use dimora_types::{NodeId, View};
 use serde::{Deserialize, Serialize};
 
 use crate::adversary::coalition::{Attack, Strategy};
-use crate::{Fault, Load, Simulation, SimulationConfig, Violation};
+use crate::{Fault, Load, RealBanks, Simulation, SimulationConfig, Violation};
 
 const WARM_UP: Duration = Duration::from_millis(1500);
 /// A pause of the first primary that gets it replaced under `lag`, which starts the cooldown.
@@ -15,6 +15,13 @@ const COOLDOWN_PAUSE: Duration = Duration::from_millis(2000);
 /// The byte budget of a lane is divided by this, and the cost of a transfer is multiplied by it.
 const BYTE_SCALE: u32 = 100;
 const EXECUTION_TIME_PER_TRANSFER: Duration = Duration::from_nanos(870);
+
+/// A heavy load has this many transfers per second and node, each with `HEAVY_DETAILS_BYTES`. With
+/// `BYTE_SCALE` that stands for 20 MB/s per lane.
+const HEAVY_TRANSFERS_PER_S: f64 = 50.0;
+const HEAVY_DETAILS_BYTES: usize = 4000;
+/// A request that waits longer counts as lost throughput. No single pause that the watchdog tolerates does that.
+const MAX_SAVED_WAIT: Duration = Duration::from_millis(4200);
 
 /// The longest wait that one hostile primary may cause, and up to four in a row.
 const MAX_WAITS: [Duration; 4] = [
@@ -32,6 +39,9 @@ pub struct Trial {
     /// If set, the windows are a quarter of production's, and vote vectors and proposals as much rarer.
     pub is_scaled: bool,
     pub starts_in_cooldown: bool,
+    /// If set, real banks that do not retry send so much that a lag of 1 s exceeds the lanes' budgets.
+    #[serde(default)]
+    pub has_heavy_load: bool,
     /// The members, by their distance from the master's primary in the succession.
     pub member_offsets: Vec<u64>,
     pub duration_s: u64,
@@ -59,6 +69,16 @@ impl TrialRun {
         self.simulation.get_longest_wait_since(self.started_at)
     }
 
+    /// Returns the thousandths of the load that a primary has lost while it kept its view throughout.
+    pub fn compute_lost_per_mille(&self) -> usize {
+        if !self.list_replaced_nodes().is_empty() {
+            return 0;
+        }
+        let period = self.started_at..self.simulation.now().saturating_sub(MAX_SAVED_WAIT);
+        self.simulation
+            .compute_lost_per_mille(period, MAX_SAVED_WAIT)
+    }
+
     /// Returns the primaries that were replaced during the attack.
     pub fn list_replaced_nodes(&self) -> Vec<NodeId> {
         let replacements = self.simulation.record().replacements.iter();
@@ -77,6 +97,7 @@ impl Trial {
             node_count,
             is_scaled: false,
             starts_in_cooldown: false,
+            has_heavy_load: false,
             member_offsets: offsets.take(node_count / 3).collect(),
             duration_s: 30,
             strategy: attack.build_strategy(),
@@ -106,6 +127,10 @@ impl Trial {
         config.bank_count = 2 * self.node_count as u32;
         config.consensus.lane_budget_bytes /= BYTE_SCALE as usize;
         config.execution_time_per_transfer = EXECUTION_TIME_PER_TRANSFER * BYTE_SCALE;
+        config.real_banks = self.has_heavy_load.then(|| RealBanks {
+            retry_delay: None,
+            ..RealBanks::default()
+        });
         config
     }
 
@@ -149,6 +174,15 @@ impl Trial {
             let pause = simulation.start_fault(Fault::Pause { node });
             simulation.run_for(COOLDOWN_PAUSE)?;
             simulation.stop_fault(pause);
+            simulation.run_for(WARM_UP)?;
+        }
+        if self.has_heavy_load {
+            simulation.start_load(Load {
+                // The last bank signs the hostile requests.
+                payers: Some(1..=2 * self.node_count as u32 - 1),
+                details_bytes: HEAVY_DETAILS_BYTES,
+                ..Load::new(HEAVY_TRANSFERS_PER_S * self.node_count as f64)
+            });
             simulation.run_for(WARM_UP)?;
         }
         Ok(())

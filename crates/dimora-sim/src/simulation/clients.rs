@@ -4,6 +4,7 @@
 //! second node after a timeout or a refusal, and through f+1 soon after. It moves to the node whose lane
 //! carried its request.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,6 +89,19 @@ impl Simulation {
         let periods = answered.chain(pending).filter(|period| period.0 >= start);
         let waits = periods.map(|(submitted_at, end)| end - submitted_at);
         waits.max().unwrap_or_default()
+    }
+
+    /// Returns the thousandths of the requests that were first sent in `period` and have no receipt within
+    /// `max_wait`. Real banks must not retry, or each failed attempt counts as a request.
+    pub fn compute_lost_per_mille(&self, period: Range<Duration>, max_wait: Duration) -> usize {
+        let completions = self.record.completions.iter();
+        let completions = completions.filter(|it| period.contains(&it.submitted_at));
+        let failed_times = self.record.failed_attempts.iter().map(|it| it.started_at);
+        let pending_times = self.pending_requests.values().map(|it| it.submitted_at);
+        let unanswered_times = failed_times.chain(pending_times);
+        let unanswered_count = unanswered_times.filter(|it| period.contains(it)).count();
+        let late_count = (completions.clone().filter(|it| it.wait() > max_wait)).count();
+        1000 * (unanswered_count + late_count) / (unanswered_count + completions.count()).max(1)
     }
 
     pub(super) fn generate_request(&mut self, id: LoadId) {

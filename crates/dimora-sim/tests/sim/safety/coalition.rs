@@ -1,7 +1,7 @@
 //! The named attacks of the coalition, under the checks at every tick.
 
 use dimora_sim::adversary::coalition::Attack;
-use dimora_sim::{Checks, Fault, Property, Search, Trial, TrialRun};
+use dimora_sim::{Checks, Fault, Harm, Property, Search, Trial, TrialRun};
 use dimora_types::{NodeId, Rule};
 
 use crate::support::{TestResult, build_small_config, from_ms, from_s, start_cluster};
@@ -106,7 +106,7 @@ fn attack_checks_notice_a_long_wait_a_lost_quorum_and_a_replaced_correct_primary
 
 #[test]
 fn first_generation_of_the_search_finds_no_violation_and_its_best_trial_replays() {
-    let mut search = Search::new(0, 4);
+    let mut search = Search::new(0, 4, Harm::Wait);
     search.run_generation();
     for candidate in &search.candidates {
         let text = serde_json::to_string(&candidate.trial).unwrap();
@@ -129,6 +129,15 @@ fn first_generation_of_the_search_finds_no_violation_and_its_best_trial_replays(
         trial.run(Checks::Invariants).get_longest_wait(),
         best.longest_wait
     );
+}
+
+#[test]
+fn first_generation_of_the_search_finds_no_primary_that_limits_the_throughput() {
+    let mut search = Search::new(0, 4, Harm::Throughput);
+    search.run_generation();
+    for candidate in &search.candidates {
+        assert!(candidate.is_harmless(), "{candidate:?}");
+    }
 }
 
 /// A hostile entry node holds a request for 0.8 s, and the primary then stalls within the cooldown's limit.

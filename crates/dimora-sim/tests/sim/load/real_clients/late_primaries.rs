@@ -156,14 +156,9 @@ fn measure_saved_percent(
     simulation.run_for(ONSET_DURATION + MEASURED_DURATION)?;
     simulation.stop_load(load);
     simulation.run_for(MAX_WAIT)?;
-    let record = simulation.record();
-    let completions = (record.completions.iter()).filter(|it| it.submitted_at >= start);
-    let failures = (record.failed_attempts.iter()).filter(|it| it.started_at >= start);
-    let offered_count =
-        completions.clone().count() + failures.count() + simulation.pending_request_count();
-    let saved_count = completions.filter(|it| it.wait() <= MAX_WAIT).count();
+    let lost_per_mille = simulation.compute_lost_per_mille(start..simulation.now(), MAX_WAIT);
     let ended_count = list_rules(&simulation).len() - view_count;
-    Ok((100 * saved_count / offered_count, ended_count))
+    Ok(((1000 - lost_per_mille) / 10, ended_count))
 }
 
 fn check_lags(traffic: Traffic, lags: &[Lag], is_in_cooldown: bool) -> TestResult {
