@@ -113,6 +113,12 @@ impl Observer {
         tip.copied().unwrap_or(Tip::GENESIS)
     }
 
+    /// Returns the tip of `lane` at `height`, if that is some node's newest ack.
+    pub fn find_ack(&self, lane: usize, height: Height) -> Option<Tip> {
+        let mut tips = self.vote_vectors.values().map(|it| it.acks[lane].stored);
+        tips.find(|tip| tip.height == height)
+    }
+
     /// Returns `parent` with every lane advanced to its acked tip.
     pub fn build_cut(&self, parent: &Cut, roster: &Roster) -> Cut {
         let tips = parent.0.iter().enumerate().map(|(lane, parent_tip)| {

@@ -132,6 +132,12 @@ impl Proposer {
     fn build_cut(&self, is_held: impl Fn(NodeId) -> bool, scope: &Scope<'_>) -> Option<Cut> {
         let mut cut = scope.observer.build_cut(&self.main.cut, scope.roster);
         let required_heights = self.required_heights.as_deref().unwrap_or_default();
+        // A view change proves its heights, whose certificates may hold acks that this member has not seen.
+        for (lane, (tip, height)) in cut.0.iter_mut().zip(required_heights).enumerate() {
+            if tip.height < *height {
+                *tip = scope.observer.find_ack(lane, *height).unwrap_or(*tip);
+            }
+        }
         for lane in scope.roster.committee.nodes().filter(|lane| is_held(*lane)) {
             let parent_tip = self.main.cut.0[lane.index()];
             if required_heights.get(lane.index()) <= Some(&parent_tip.height) {
