@@ -124,8 +124,10 @@ fn measure_saved_percent(
     config.bank_count = BANK_COUNT + 1;
     config.consensus.lane_budget_bytes /= SCALE as usize;
     config.execution_time_per_transfer = from_s(1) * SCALE / traffic.executor_transfers_per_s;
-    let mut real_banks = RealBanks::default();
-    real_banks.retry_delay = None;
+    let mut real_banks = RealBanks {
+        retry_delay: None,
+        ..RealBanks::default()
+    };
     real_banks.client.entry_node = traffic.entry_node;
     config.real_banks = Some(real_banks);
     let mut simulation = Simulation::new(config);
