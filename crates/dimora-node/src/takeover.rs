@@ -12,7 +12,8 @@ pub struct Takeover {
 
 /// Returns `None` while the node holds no block of a later view than `view`. It reads the disk.
 pub fn find_takeover(reader: &Reader, view: View) -> Result<Option<Takeover>, StorageError> {
-    let (mut low, mut high) = (reader.get_first_height(), reader.get_last_height() + 1);
+    let first_height = reader.get_first_retained_height();
+    let (mut low, mut high) = (first_height, reader.get_last_height() + 1);
     let mut first_proposal = None;
     while low < high {
         let middle = low.midpoint(high);
@@ -30,7 +31,7 @@ pub fn find_takeover(reader: &Reader, view: View) -> Result<Option<Takeover>, St
     };
     let height = proposal.height();
     let time = match proposal.time {
-        _ if height > 1 && height == reader.get_first_height() => None,
+        _ if height > 1 && height == first_height => None,
         Some(time) => Some(time),
         // A proposal of rule version 1 has no time.
         None => reader.read_certificate(height)?.map(|it| it.header.time),

@@ -192,7 +192,7 @@ pub fn read_first_operations(
 ) -> DiskResult<Vec<bool>> {
     Ok(match reader.read_block(height)? {
         Some(block) => Ok(block.list_first_operations(bank, request_digest)),
-        None if height < reader.get_first_height() && reader.has_pruned() => Err(Refusal::Pruned),
+        None if reader.is_block_pruned(height) => Err(Refusal::Pruned),
         None => Err(Refusal::NotReady),
     })
 }

@@ -52,10 +52,9 @@ impl LedgerQueries {
             }
             LedgerQuery::Command { height, digest } => {
                 let read = move |reader: &Reader| {
-                    let is_pruned = height < reader.get_first_height() && reader.has_pruned();
                     Ok(match reader.read_command(height, &digest)? {
                         Some(command) => Ok(LedgerAnswer::Command(command.into())),
-                        None if is_pruned => Err(Refusal::Pruned),
+                        None if reader.is_block_pruned(height) => Err(Refusal::Pruned),
                         None => Err(Refusal::NotReady),
                     })
                 };

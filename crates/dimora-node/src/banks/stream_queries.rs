@@ -89,16 +89,19 @@ fn check_range(range: BlockRange, final_height: Height) -> Result<Range<Height>,
 }
 
 fn read_records(reader: &Reader, heights: Range<Height>) -> DiskResult<Vec<Arc<BlockRecord>>> {
-    if heights.start < reader.get_first_height() && reader.has_pruned() {
+    if reader.is_block_pruned(heights.start) {
         return Ok(Err(Refusal::Pruned));
     }
     let records = reader.read_outcomes(heights.clone())?;
-    Ok(
-        records.ok_or_else(|| match reader.has_lost_outcomes(heights) {
-            true => Refusal::Lost,
-            false => Refusal::NotReady,
-        }),
-    )
+    Ok(records.ok_or_else(|| {
+        if heights.clone().any(|height| reader.is_block_pruned(height)) {
+            Refusal::Pruned
+        } else if reader.has_lost_outcomes(heights) {
+            Refusal::Lost
+        } else {
+            Refusal::NotReady
+        }
+    }))
 }
 
 fn read_content(

@@ -51,12 +51,15 @@ impl Reader {
             || self.state.history.evidence().is_incomplete()
     }
 
-    /// Like [`Self::lacks_history`], without what no peer can supply any more. Such a node protects none of
+    /// Like [`Self::lacks_history`], without what it can derive from its own log, and what no peer can supply any more. Such a node protects none of
     /// the history that it lacks, and depends on the others' disks for it.
     pub fn is_refilling(&self) -> bool {
         let coverage = self.get_coverage();
         let retention = &self.state.retention;
         let first_block_height = coverage.blocks.find_suffix_start(coverage.end_height);
+        if first_block_height == 1 {
+            return false;
+        }
         let awaits_blocks = first_block_height > self.get_required_height()
             && !self.have_peers_pruned_below(first_block_height);
         let can_rebuild = self.can_rebuild_history();

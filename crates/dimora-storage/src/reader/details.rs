@@ -40,8 +40,7 @@ impl Reader {
             let Some(found) = tolerate_damage(resolver.read_transfer(position.height, source))?
             else {
                 // Any other loss heals, so the bank may ask again.
-                let is_pruned = position.height < self.get_first_height() && self.has_pruned();
-                return Ok(Err(if is_pruned {
+                return Ok(Err(if self.is_block_pruned(position.height) {
                     Refusal::Pruned
                 } else {
                     Refusal::NotReady

@@ -34,7 +34,7 @@ impl Reader {
 
     /// Returns true if an absent entry may be lost instead of pruned. An unreadable one is not absent.
     pub(super) fn has_lost_history(&self) -> bool {
-        let first_height = self.get_first_height();
+        let first_height = self.get_first_retained_height();
         self.state.history.lock_entries().get_max_lost_height() >= first_height
     }
 

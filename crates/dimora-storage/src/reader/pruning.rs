@@ -1,5 +1,7 @@
 //! Tells what is pruned from what is lost, and bounds the blocks of both.
 
+use std::ops::Range;
+
 use dimora_types::{BankId, Currency, Height, RuleVersion};
 
 use super::Reader;
@@ -14,9 +16,36 @@ impl Reader {
         self.state.retention.set_oldest_peer_height(height);
     }
 
+    /// Returns the oldest block after all that are pruned: the end of the last gap that no peer can fill, or else
+    /// [`Self::get_first_height`].
+    pub fn get_first_retained_height(&self) -> Height {
+        let last_gap = self.list_permanent_gaps().pop();
+        last_gap.map_or_else(|| self.get_first_height(), |gap| gap.end)
+    }
+
     /// Returns true if this node or all of its peers have pruned the blocks before
-    /// [`Self::get_first_height`]. Otherwise it lacks them only until a peer or its archive supplies them.
+    /// [`Self::get_first_retained_height`]. Otherwise it lacks them only until a peer or its archive supplies them.
     pub fn has_pruned(&self) -> bool {
+        self.has_pruned_first_blocks() || !self.list_permanent_gaps().is_empty()
+    }
+
+    /// Returns true if the node lacks block `height` for good, because it or all of its peers have pruned it.
+    pub fn is_block_pruned(&self, height: Height) -> bool {
+        height < self.get_first_height() && self.has_pruned()
+            || (self.list_permanent_gaps().iter()).any(|gap| gap.contains(&height))
+    }
+
+    /// Returns the gaps from a snapshot whose blocks all peers have pruned, and that the archive cannot fill.
+    fn list_permanent_gaps(&self) -> Vec<Range<Height>> {
+        let mut gaps = self.log.list_gaps();
+        gaps.retain(|gap| {
+            self.have_peers_pruned_below(gap.end)
+                && self.log.list_unchecked_segments(0..gap.end).is_empty()
+        });
+        gaps
+    }
+
+    fn has_pruned_first_blocks(&self) -> bool {
         let first_height = self.get_first_height();
         let is_archived = !self.log.list_unchecked_segments(0..first_height).is_empty();
         let has_marker = self.state.retention.has_pruned();
@@ -52,7 +81,7 @@ impl Reader {
 
     /// The same for a header that [`Self::read_header`] lacks.
     pub fn is_header_pruned(&self, height: Height) -> bool {
-        height < self.get_first_height() && self.has_pruned() || self.is_rebuild_impossible()
+        self.is_block_pruned(height) || self.is_rebuild_impossible()
     }
 
     fn is_rebuild_impossible(&self) -> bool {
@@ -72,7 +101,7 @@ impl Reader {
         if !self.precedes_history(bank, currency, sequence)? {
             return Ok(None);
         }
-        let mut low = self.get_first_height();
+        let mut low = self.get_first_retained_height();
         if self.is_after_upgrade(low)? {
             return Ok(Some(low));
         }
@@ -104,7 +133,7 @@ impl Reader {
             currency,
             sequence.saturating_sub(1),
         );
-        let first_height = self.get_first_height();
+        let first_height = self.get_first_retained_height();
         let height = match self.record_damage(result)? {
             Some(None) if self.has_lost_history() && self.is_after_upgrade(first_height)? => {
                 Some(self.state.history.lock_entries().get_max_lost_height())
@@ -141,7 +170,7 @@ impl Reader {
         let entries = chunk.unwrap_or_default().entries;
         let entry = entries.get((index % CHUNK_ENTRY_COUNT) as usize);
         Ok(match entry.and_then(ChunkEntry::get_height) {
-            Some(height) => height < self.get_first_height(),
+            Some(height) => height < self.get_first_retained_height(),
             None => !self.has_lost_history(),
         })
     }

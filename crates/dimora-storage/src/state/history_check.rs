@@ -2,7 +2,7 @@
 //! that an execution from block 1 has derived.
 
 use dimora_ledger::{AccountHistory, HistoryHasher, Ledger};
-use dimora_types::{BankId, Currency};
+use dimora_types::{BankId, Currency, Digest};
 
 use super::history::{History, encode_key};
 use super::history_chunk::{AccountTail, CHUNK_ENTRY_COUNT, Chunk, ChunkEntry, decode_chunk};
@@ -57,18 +57,17 @@ impl StoredHistory {
                 break;
             };
             chunk.entries.truncate(count);
-            let entries = resolver.resolve_entries(previous_count + 1, chunk.entries.iter())?;
-            let (Some(start_hash), Some(entries)) = (chunk.start_hash, entries) else {
+            let is_genuine = check_chunk(
+                &mut resolver,
+                account.currency,
+                number,
+                &chunk,
+                expected_hash,
+            )?;
+            let (Some(start_hash), Some(is_genuine)) = (chunk.start_hash, is_genuine) else {
                 break;
             };
-            let mut hasher = HistoryHasher::new(start_hash);
-            for (sequence, entry) in (previous_count + 1..).zip(&entries) {
-                if (entry.sequence, entry.currency) != (sequence, account.currency) {
-                    return Ok(false);
-                }
-                hasher.add_entry(entry);
-            }
-            if hasher.finish() != expected_hash {
+            if !is_genuine {
                 return Ok(false);
             }
             expected_hash = start_hash;
@@ -127,6 +126,30 @@ impl StoredHistory {
         }
         Ok(None)
     }
+}
+
+/// Returns whether the entries of chunk `number` lead from its running hash to `expected_hash`, or `None` if it
+/// has no such hash, or if one of them cannot be read.
+pub(crate) fn check_chunk(
+    resolver: &mut EntryResolver,
+    currency: Currency,
+    number: u64,
+    chunk: &Chunk,
+    expected_hash: Digest,
+) -> Result<Option<bool>> {
+    let first_sequence = number * CHUNK_ENTRY_COUNT + 1;
+    let entries = resolver.resolve_entries(first_sequence, chunk.entries.iter())?;
+    let (Some(start_hash), Some(entries)) = (chunk.start_hash, entries) else {
+        return Ok(None);
+    };
+    let mut hasher = HistoryHasher::new(start_hash);
+    for (sequence, entry) in (first_sequence..).zip(&entries) {
+        if (entry.sequence, entry.currency) != (sequence, currency) {
+            return Ok(Some(false));
+        }
+        hasher.add_entry(entry);
+    }
+    Ok(Some(hasher.finish() == expected_hash))
 }
 
 /// Fills the empty history of `state` with the chunks of `stored` that the running hashes of `ledger` prove,

@@ -38,7 +38,7 @@ pub(crate) use entry_resolver::EntryResolver;
 pub(crate) use evidence::read_evidence_file;
 use history::HistoryQueue;
 pub(crate) use history::LossMark;
-pub(crate) use history_check::import_history;
+pub(crate) use history_check::{check_chunk, import_history};
 pub(crate) use history_chunk::{CHUNK_ENTRY_COUNT, Chunk, ChunkEntry, decode_chunk};
 pub(crate) use history_exchange::get_last_chunk_number;
 pub(crate) use history_gaps::{bound_dropped_entries, find_stored_height};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dimora_types::{ChunkList, ChunkRange, Height, NodeId};
 
+use super::chunk_proof::ChunkProver;
 use super::responses::Responses;
 use crate::error::Result;
 use crate::reader::Reader;
@@ -54,11 +55,30 @@ impl AccountFetch {
         }
     }
 
-    pub fn advance(&mut self, reader: &Reader, now: Duration) -> Result<AccountStep> {
+    pub fn advance(
+        &mut self,
+        reader: &Reader,
+        prover: &mut ChunkProver,
+        now: Duration,
+    ) -> Result<AccountStep> {
         let Some(responses) = self.responses.take() else {
             return self.find_missing_entry(reader, now);
         };
-        let chunk_count = self.import_chunks(reader, &responses)?;
+        let find_matching = |index: usize, _: &ChunkRange| {
+            let bytes = responses.find_matching(|list| list.chunks.get(index));
+            Ok(bytes.and_then(|bytes| decode_chunk(bytes).ok()))
+        };
+        let mut chunk_count = self.import_chunks(reader, find_matching)?;
+        // A proof reads the log for each entry, so it is the last resort.
+        for list in responses.list_values().filter(|_| responses.is_over(now)) {
+            if chunk_count == 0 {
+                chunk_count =
+                    self.import_chunks(reader, |index, range| match list.chunks.get(index) {
+                        Some(bytes) => prover.prove_chunk(reader, range, bytes),
+                        None => Ok(None),
+                    })?;
+            }
+        }
         if chunk_count > 0 {
             return Ok(AccountStep::Imported { chunk_count });
         }
@@ -104,16 +124,15 @@ impl AccountFetch {
         Ok(AccountStep::Continuing)
     }
 
-    /// Stores the first chunks of the responses that f+1 peers have sent, and returns their number.
+    /// Stores the chunks that `find_chunk` returns for each index and the remaining range, and returns their number.
     fn import_chunks(
         &mut self,
         reader: &Reader,
-        responses: &Responses<ChunkList>,
+        mut find_chunk: impl FnMut(usize, &ChunkRange) -> Result<Option<Chunk>>,
     ) -> Result<usize> {
         let mut chunk_count = 0;
         while self.range.entry_count > 0
-            && let Some(bytes) = responses.find_matching(|list| list.chunks.get(chunk_count))
-            && let Ok(chunk) = decode_chunk(bytes)
+            && let Some(chunk) = find_chunk(chunk_count, &self.range)?
         {
             let remaining_count = self.count_needed_entries(&chunk);
             let number = get_last_chunk_number(self.range.entry_count);

@@ -2,15 +2,18 @@
 //! which it can derive them.
 //!
 //! Invariant (T1, T2): the node takes only what f+1 peers have sent identically under confirmed keys. One of them is
-//! correct, and has derived it from agreed blocks or has taken it by the same rule.
+//! correct, and has derived it from agreed blocks or has taken it by the same rule. It also takes the entries
+//! that its own running hashes prove.
 
 mod account_fetch;
+mod chunk_proof;
 mod outcome_fetch;
 mod responses;
 
 use std::time::Duration;
 
 use account_fetch::{AccountFetch, AccountStep};
+use chunk_proof::ChunkProver;
 use dimora_types::{ChunkRange, Evidence, Height, NodeId, StateRequest, StateResponse, View};
 use outcome_fetch::{OutcomeFetch, OutcomeResponse, OutcomeStep};
 use responses::Responses;
@@ -47,6 +50,7 @@ struct Pass {
     evidence: Option<(View, Responses<Option<Box<Evidence>>>)>,
     accounts: Vec<ChunkRange>,
     account: Option<AccountFetch>,
+    prover: ChunkProver,
     outcomes: OutcomeFetch,
     /// The entries from this block on are needed.
     first_height: Height,
@@ -196,6 +200,7 @@ impl HistoryFetcher {
                 false => Vec::new(),
             },
             account: None,
+            prover: ChunkProver::default(),
             first_height,
             loss_mark,
             max_absent_height: first_height - 1,
@@ -243,7 +248,7 @@ impl Pass {
         let Some(account) = &mut self.account else {
             return Ok(false);
         };
-        match account.advance(reader, now)? {
+        match account.advance(reader, &mut self.prover, now)? {
             AccountStep::Continuing => {}
             AccountStep::Request(range) => send_to_all(StateRequest::Chunks(range)),
             AccountStep::Imported { chunk_count } => self.unflushed_count += chunk_count,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
+use dimora_types::{BankId, Refusal, TransferPosition};
 
 use crate::backup::restore::restore_disk;
 use crate::script::{Script, flip_bit, list_files};
@@ -217,4 +218,64 @@ fn node_with_a_gap_and_no_checkpoint_fetches_a_snapshot_at_once() {
     );
     drop(fetcher);
     check_installation(&script, &disk, 50);
+}
+
+/// A bank waits for every node that may still answer, so "not ready" must not last.
+#[test]
+fn every_read_from_a_gap_is_refused_as_pruned_once_no_peer_can_fill_it() {
+    let script = create_script();
+    let reader = script
+        .open_store(&create_disk_with_gap(&script))
+        .unwrap()
+        .reader;
+    let entries = script.model.entries.iter();
+    let mut entries =
+        entries.flat_map(|((bank, _), it)| it.iter().map(move |entry| (*bank, entry)));
+    let (bank, entry) = entries
+        .find(|(_, it)| (13..41).contains(&it.height))
+        .unwrap();
+    for (oldest_peer_height, is_pruned) in [(1, false), (20, false), (41, true)] {
+        reader.set_oldest_peer_height(Some(oldest_peer_height));
+        let position = TransferPosition {
+            height: 30,
+            request_index: 0,
+            transfer_index: 0,
+        };
+        let refusal = reader
+            .read_details(BankId(1), &[position], || false)
+            .unwrap()
+            .unwrap_err();
+        assert_eq!(refusal == Refusal::Pruned, is_pruned);
+        assert_eq!(reader.is_header_pruned(30), is_pruned);
+        assert_eq!(
+            reader
+                .is_page_pruned(bank, entry.currency, entry.sequence)
+                .unwrap(),
+            is_pruned
+        );
+        assert_eq!(
+            [12, 13, 40, 41].map(|it| reader.is_block_pruned(it)),
+            [false, is_pruned, is_pruned, false]
+        );
+    }
+    let bound = reader
+        .bound_pruned_entry(bank, entry.currency, entry.sequence)
+        .unwrap();
+    assert_eq!(bound, Some(41));
+}
+
+#[test]
+fn node_that_can_derive_its_history_from_its_own_log_depends_on_no_other_disk() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 20);
+    for name in list_files(&disk, ".dat")
+        .iter()
+        .filter(|it| it.starts_with("outcomes-"))
+    {
+        disk.remove_file(name).unwrap();
+    }
+    let reader = script.open_store(&disk).unwrap().reader;
+    assert!(reader.lacks_history() && !reader.is_refilling());
+    script.repair_store(&reader);
+    assert!(!reader.lacks_history());
 }

@@ -1,6 +1,6 @@
 //! Entries and evidence from peers that have pruned the blocks.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -306,25 +306,75 @@ fn loss_during_a_fetch_of_the_history_stays_recorded() {
 
 /// T1
 #[test]
-fn history_that_only_one_peer_sends_is_neither_stored_nor_taken_for_pruned() {
-    let script = Script::generate_undated(60, 24);
-    for alter in [forge_history, deny_history] {
+fn history_that_only_one_peer_sends_is_stored_only_as_far_as_a_hash_proves_it() {
+    let script = Script::generate_undated(60, 100);
+    // At the first height the checkpoint has the hash after the newest hole, and at the second a later chunk.
+    for (alter, height) in [forge_history, deny_history]
+        .into_iter()
+        .flat_map(|it| [(it, 40), (it, 45)])
+    {
         let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
-        let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
-        let absent_count = count_absent_entries(&script, &reader, 45);
-        let mut fetcher = create_history_fetcher(&peers, &reader);
-        let filter = |peer, response| match peer {
-            FIRST_PEER => alter(response),
-            LAST_PEER => Some(response),
-            _ => None,
-        };
-        peers.serve_fetcher(&mut fetcher, 120, &filter).unwrap();
-        assert_eq!(count_absent_entries(&script, &reader, 45), absent_count);
-        assert!(reader.is_history_incomplete());
-        assert_eq!(reader.read_outcomes(39..40).unwrap(), None);
-        // The silent peer may be the second witness.
-        assert!(reader.is_refilling() && !reader.has_lost_outcomes(39..40));
+        let store = join_pruned_peers(&mut peers, &disk, height);
+        let reader = &store.reader;
+        let absent_count = count_absent_entries(&script, reader, height);
+        let mut fetcher = create_history_fetcher(&peers, reader);
+        for has_holder in [false, true] {
+            let filter = |peer, response| match peer {
+                FIRST_PEER => alter(response),
+                LAST_PEER if has_holder => Some(response),
+                _ => None,
+            };
+            peers.serve_fetcher(&mut fetcher, 300, &filter).unwrap();
+            let expected_count = match has_holder {
+                true => count_unprovable_entries(&script, reader.get_first_height()),
+                false => absent_count,
+            };
+            assert_eq!(
+                count_absent_entries(&script, reader, height),
+                expected_count
+            );
+            assert!(!has_holder || (1..absent_count).contains(&expected_count));
+            assert!(reader.is_history_incomplete());
+            assert_eq!(reader.read_outcomes(39..40).unwrap(), None);
+            // The silent peer may be the second witness.
+            assert!(reader.is_refilling() && !reader.has_lost_outcomes(39..40));
+        }
     }
+}
+
+/// Counts the entries from `first_height` to the snapshot that share a running hash with an earlier one.
+fn count_unprovable_entries(script: &Script, first_height: Height) -> usize {
+    let chunks = script.model.entries.values().flat_map(|it| it.chunks(64));
+    let entries = chunks
+        .filter(|chunk| chunk[0].height < first_height)
+        .flatten();
+    entries
+        .filter(|it| (first_height..=40).contains(&it.height))
+        .count()
+}
+
+#[test]
+fn no_changed_bit_in_the_chunks_of_a_sole_holder_gives_a_wrong_entry() {
+    let script = Script::generate_undated(60, 100);
+    let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+    let store = join_pruned_peers(&mut peers, &disk, 45);
+    let random = RefCell::new(Random::new(1));
+    let flip_chunk_bits = |peer, mut response| match (peer, &mut response) {
+        (FIRST_PEER, StateResponse::Chunks { list, .. }) => {
+            for chunk in &mut list.chunks {
+                let bit_index = random.borrow_mut().draw_index(8 * chunk.len());
+                chunk[bit_index / 8] ^= 1 << (bit_index % 8);
+            }
+            Some(response)
+        }
+        _ => deny_history(response),
+    };
+    for _ in 0..100 {
+        let mut fetcher = create_history_fetcher(&peers, &store.reader);
+        (peers.serve_fetcher(&mut fetcher, 5, &flip_chunk_bits)).unwrap();
+    }
+    assert!(count_absent_entries(&script, &store.reader, 45) > 0);
+    assert_eq!(store.reader.get_damage_count(), 0);
 }
 
 #[test]
