@@ -44,8 +44,8 @@ mod worker;
 mod writer;
 
 pub use backup::{
-    BackupOptions, BackupReport, BackupScope, Completeness, DeferredWork, RestoreOptions,
-    RestoreReport, create_backup, record_backup_time, restore_backup,
+    BackupOptions, BackupReport, BackupScope, Completeness, DeferredWork, Divergence,
+    RestoreOptions, RestoreReport, VoidResult, create_backup, record_backup_time, restore_backup,
 };
 pub use copy::{CopyScope, LedgerCopy};
 pub use coverage::Coverage;

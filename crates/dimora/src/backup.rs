@@ -11,8 +11,8 @@ use clap::{Args, Subcommand};
 use dimora_client::{Client, ClientConfig, ClusterContext, read_wall_clock};
 use dimora_node::raise_open_file_limit;
 use dimora_storage::{
-    BackupOptions, BackupScope, Disk, FileDisk, RestoreReport, create_backup, record_backup_time,
-    restore_backup,
+    BackupOptions, BackupScope, Disk, Divergence, FileDisk, RestoreReport, create_backup,
+    record_backup_time, restore_backup,
 };
 use dimora_types::{BlockCertificate, ClusterFile, Height, Timestamp};
 use tokio::runtime::Handle;
@@ -345,6 +345,9 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
              directory again."
         )?;
     }
+    if let Some(divergence) = &report.divergence {
+        text.push_str(&format_divergence(divergence)?);
+    }
     if report.checkpoint_height > 0 {
         write!(
             text,
@@ -361,5 +364,32 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
         )?;
     }
     text.push_str(describe_completeness(report.completeness));
+    Ok(text)
+}
+
+fn format_divergence(divergence: &Divergence) -> Result<String> {
+    let mut text = format!(
+        "\nThe previous directory has executed block {} with another result. Keep it.",
+        divergence.height
+    );
+    if !divergence.void_results.is_empty() {
+        text.push_str(" Tell each payer below that a receipt with the previous result is void.");
+    }
+    for result in &divergence.void_results {
+        write!(
+            text,
+            "\n  block {}, bank {}, transfer {}: {} in the previous directory, and {} in the ledger",
+            result.height,
+            result.payer,
+            result.id,
+            result.signed_result,
+            result.ledger_result.unwrap_or("no record")
+        )?;
+    }
+    if !divergence.is_complete {
+        text.push_str(
+            "\nThat directory is damaged, so other results from that block on may differ too.",
+        );
+    }
     Ok(text)
 }

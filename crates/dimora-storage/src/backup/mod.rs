@@ -1,6 +1,7 @@
 //! Backups: their creation, the manifest that makes one complete, and the restore.
 
 mod create;
+mod divergence;
 mod earlier;
 mod earlier_blocks;
 mod execution;
@@ -13,6 +14,7 @@ mod source;
 mod state_files;
 
 pub use create::{BackupReport, create_backup, record_backup_time};
+pub use divergence::{Divergence, VoidResult};
 pub(crate) use execution::CheckedExecution;
 pub use manifest::Completeness;
 pub(crate) use manifest::{Manifest, check_completeness, is_original_backup};

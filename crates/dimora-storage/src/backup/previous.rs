@@ -26,7 +26,9 @@ use crate::outcomes::OutcomeLog;
 const OUTCOME_STEP_COUNT: Height = 1024;
 
 pub(super) struct PreviousDirectory {
-    log: LogReader,
+    pub log: Arc<LogReader>,
+    /// If set, its certificates and outcomes are not carried over, since they are those of another result.
+    pub has_diverged: bool,
     /// The segments before `log`. Blocks that are archived, or that a snapshot has skipped, are in their gaps.
     earlier_log: LogReader,
     last_segment: Option<SegmentScan>,
@@ -48,7 +50,8 @@ impl PreviousDirectory {
         let journal = Journal::read(&log.directory, sequences.unwrap_or_default(), false);
         match tolerate_damage(journal)? {
             Some(journal) if !log.directory.contains_file(DAMAGE_MARKER_NAME)? => Ok(Self {
-                log,
+                log: Arc::new(log),
+                has_diverged: false,
                 earlier_log,
                 last_segment,
                 journal,
@@ -155,6 +158,7 @@ impl PreviousDirectory {
             block_count += append_blocks(
                 log,
                 heights,
+                !self.has_diverged,
                 &mut appender,
                 &mut gap_starts,
                 target,
@@ -165,6 +169,7 @@ impl PreviousDirectory {
         block_count += append_blocks(
             &self.log,
             heights,
+            !self.has_diverged,
             &mut appender,
             &mut gap_starts,
             target,
@@ -183,7 +188,9 @@ impl PreviousDirectory {
         }
         target.write_value(LOG_DAMAGE_MARKER_NAME, &appender.last_height())?;
         target.copy_file_as(&self.journal.file, JOURNAL_NAME)?;
-        self.copy_outcomes(target)?;
+        if !self.has_diverged {
+            self.copy_outcomes(target)?;
+        }
         copy_identity(&self.log.directory, target)?;
         copy_era(&self.log.directory, target)?;
         Ok(block_count)
@@ -195,6 +202,7 @@ impl PreviousDirectory {
 fn append_blocks(
     log: &LogReader,
     heights: Range<Height>,
+    copies_certificates: bool,
     appender: &mut LogAppender,
     gap_starts: &mut BTreeSet<Height>,
     target: &DataDirectory,
@@ -213,7 +221,9 @@ fn append_blocks(
         let block = tolerate_damage(log.read_block(height))?;
         let block = block.filter(|block| block.proposal.parent == parent);
         appender.add_compact_block(&block.ok_or(StorageError::OutdatedBackup(height))?)?;
-        (log.read_certificate(height)?).inspect(|it| appender.add_certificate(it));
+        if copies_certificates && let Some(certificate) = log.read_certificate(height)? {
+            appender.add_certificate(&certificate);
+        }
         appender.sync_large_commit()?;
         if height + 1 == heights.end || appender.is_full(options.store.segment_bytes) {
             appender.publish(target, Sequences::default())?;

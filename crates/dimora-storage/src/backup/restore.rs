@@ -11,6 +11,7 @@ use dimora_types::{
     BlockCertificate, BlockCertificateError, ClusterFile, Height, admit_certificate,
 };
 
+use super::divergence::{Divergence, find_divergence};
 use super::earlier_blocks::restore_earlier_blocks;
 use super::execution::CheckedExecution;
 use super::manifest::{Completeness, check_completeness};
@@ -77,7 +78,7 @@ impl Default for RestoreOptions<'_> {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct RestoreReport {
     pub first_height: Height,
     /// The last restored block, which a certificate covers.
@@ -90,6 +91,8 @@ pub struct RestoreReport {
     pub omitted_block_count: u64,
     /// The blocks after `last_height` from the previous data directory, or `None` without one.
     pub carried_block_count: Option<u64>,
+    /// Present if the previous data directory has executed a block with another result.
+    pub divergence: Option<Divergence>,
     /// The height of the copy's checkpoint if execution started there, and otherwise 0.
     pub checkpoint_height: Height,
     pub is_certificate_from_peers: bool,
@@ -254,6 +257,10 @@ fn build_directory(
     if let Some(owner) = &options.store.owner {
         owner.check_key(cluster, executor.ledger().directory())?;
     }
+    if let Some(previous) = &previous {
+        report.divergence =
+            find_divergence(&previous.log, &log, &mut executor, target, cluster, options)?;
+    }
     executor.write_checkpoint()?;
     let last_proposal = executor.last_proposal().cloned();
     drop(executor);
@@ -263,7 +270,8 @@ fn build_directory(
     if !earlier.gap_starts.is_empty() {
         LogReader::open(target.clone(), None)?.write_gaps(earlier.gap_starts)?;
     }
-    if let Some(previous) = previous {
+    if let Some(mut previous) = previous {
+        previous.has_diverged = report.divergence.is_some();
         report.carried_block_count = Some(previous.carry_over(target, last_proposal, options)?);
     } else {
         LogAppender::create(target, last_proposal)?.publish(target, Sequences::default())?;

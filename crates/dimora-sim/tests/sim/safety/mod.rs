@@ -11,6 +11,7 @@ mod ledger_time;
 mod procedures;
 mod revoked_keys;
 mod revoked_locks;
+mod superseded_guards;
 pub mod unproven_blocks;
 mod untrusted_copies;
 mod upgrade;
