@@ -7,7 +7,9 @@ use dimora_client::Cursor;
 use dimora_gateway::details::CustomerDetails;
 use dimora_gateway::export::{build_incoming_message, build_notification};
 use dimora_gateway::guards::{IdSource, derive_id_guards};
-use dimora_gateway::import::{ImportOptions, IsoMessage, PaymentFile, WrittenId, read_table};
+use dimora_gateway::import::{
+    ImportOptions, IsoMessage, PaymentFile, TableLayout, WrittenId, read_table,
+};
 use dimora_gateway::resolved_entry::ResolvedEntry;
 use dimora_gateway::time::{format_time, parse_period_bound, parse_time};
 use dimora_types::*;
@@ -103,13 +105,21 @@ fn check_payment_file(input: &[u8]) -> bool {
 }
 
 fn check_table(input: &[u8]) -> bool {
-    let columns = &["name", "member_id", "key", "balances", "amount", "currency"];
+    let layout = TableLayout {
+        columns: &["name", "member_id", "key", "balances", "amount", "currency"],
+        bank_column: "name",
+        amount_columns: &["amount", "balances"],
+        text_columns: &[],
+    };
     is_ok(
-        read_table(input, columns, |cell| cell.len() == 16).map(|rows| {
-            for row in rows {
+        read_table(input, &layout, &ImportOptions::default(), |cell| {
+            cell.len() == 16
+        })
+        .map(|table| {
+            for row in table.rows {
                 is_ok(row.parse_identifier("member_id"));
                 is_ok(row.parse_amounts("balances"));
-                is_ok(row.parse_money("amount", "currency"));
+                is_ok(row.parse_money());
             }
         }),
     )

@@ -1,4 +1,7 @@
 //! Looks up banks. One that is not in the cluster file costs an ordered read, once.
+//!
+//! An alias that no bank has registered can change its meaning. One ordered read, which shows that the
+//! cluster file lists every bank, resolves all such aliases of the calls that began before it.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
@@ -6,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, DetailsKeyring, is_registered_alias};
-use dimora_types::{AccountEntry, Bank, BankId, MAX_BANK_COUNT, is_bic};
+use dimora_types::{AccountEntry, Bank, BankId, Directory, MAX_BANK_COUNT, is_bic};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 
@@ -14,7 +17,10 @@ use tokio::sync::OnceCell;
 const MAX_CACHED_COUNT: usize = MAX_BANK_COUNT;
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
-const MAX_LOOKUP_AGE: Duration = Duration::from_secs(1);
+/// The calls that begin within this time share a check of the cluster file.
+const CHECK_DELAY: Duration = Duration::from_millis(2);
+/// See [`BankResolver::find_recent_bank_id`].
+const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
 
 /// The length of a BIC without its branch code.
 pub(crate) const BIC_PARTY_LENGTH: usize = 8;
@@ -33,13 +39,20 @@ pub struct BankResolver {
     head_offices: Cache<BankId, Option<BankId>>,
     /// See [`Self::with_business_days`].
     pub(crate) reads_business_days: bool,
-    /// The lookups of aliases that no bank has registered, if their answers may be shared.
-    recent_lookups: Option<Cache<String, Arc<RecentLookup>>>,
+    checks: Arc<Mutex<DirectoryChecks>>,
+    /// See [`Self::for_call`].
+    call_check: Option<Arc<DirectoryCheck>>,
 }
 
-struct RecentLookup {
-    started_at: Instant,
-    result: OnceCell<Result<Option<BankId>, ClientError>>,
+/// Its value is the directory of the cluster file, unless the ledger has further banks.
+type DirectoryCheck = OnceCell<Result<Option<Arc<Directory>>, ClientError>>;
+
+#[derive(Default)]
+struct DirectoryChecks {
+    /// Its read has not been signed yet.
+    next: Arc<DirectoryCheck>,
+    /// When the last successful one began.
+    confirmed_at: Option<Instant>,
 }
 
 impl BankResolver {
@@ -50,15 +63,15 @@ impl BankResolver {
             banks: Arc::default(),
             head_offices: Arc::default(),
             reads_business_days: false,
-            recent_lookups: None,
+            checks: Arc::default(),
+            call_check: None,
         }
     }
 
-    /// Returns a resolver whose answer for an unregistered alias may be [`MAX_LOOKUP_AGE`] old. A
-    /// message often names a branch or a network, which would cost an ordered read each time.
-    pub fn with_shared_lookups(&self) -> Self {
+    /// Returns a resolver for one call, whose lookups all share one check of the cluster file.
+    pub fn for_call(&self) -> Self {
         Self {
-            recent_lookups: Some(Arc::default()),
+            call_check: Some(self.call_check.clone().unwrap_or_default()),
             ..self.clone()
         }
     }
@@ -85,21 +98,50 @@ impl BankResolver {
         if let Some(id) = lock_cache(&self.ids).get(alias) {
             return Ok(Some(*id));
         }
-        let Some(lookups) = &self.recent_lookups else {
-            return self.read_bank_id(alias).await;
+        let cluster = self.client().cluster();
+        let listed = cluster.directory().find_bank(alias);
+        if !listed.is_some_and(|bank| is_registered_alias(bank, alias)) {
+            let directory = match &self.call_check {
+                Some(check) => check.get_or_init(|| self.check_directory()).await.clone(),
+                None => self.check_directory().await,
+            };
+            if let Some(directory) = directory? {
+                return Ok(directory.find_bank(alias).map(|bank| bank.id));
+            }
+        }
+        self.read_bank_id(alias).await
+    }
+
+    /// Like [`Self::find_bank_id`], but may miss a bank that has registered within [`MAX_CHECK_AGE`].
+    /// It is for an alias that selects no bank, and often names a network.
+    pub async fn find_recent_bank_id(&self, alias: &str) -> Result<Option<BankId>, ClientError> {
+        let confirmed_at = lock_cache(&self.checks).confirmed_at;
+        if confirmed_at.is_some_and(|time| time.elapsed() < MAX_CHECK_AGE) {
+            let cluster = self.client().cluster();
+            return Ok(cluster.directory().find_bank(alias).map(|bank| bank.id));
+        }
+        self.find_bank_id(alias).await
+    }
+
+    async fn check_directory(&self) -> Result<Option<Arc<Directory>>, ClientError> {
+        let check = lock_cache(&self.checks).next.clone();
+        let read_next_bank = async || {
+            tokio::time::sleep(CHECK_DELAY).await;
+            lock_cache(&self.checks).next = Arc::default();
+            let started_at = Instant::now();
+            let directory = self.client().cluster().directory().clone();
+            if self
+                .client()
+                .get_bank(directory.next_bank_id())
+                .await?
+                .is_some()
+            {
+                return Ok(None);
+            }
+            lock_cache(&self.checks).confirmed_at = Some(started_at);
+            Ok(Some(directory))
         };
-        let recent = lock_cache(lookups).get(alias).cloned();
-        let lookup = recent.filter(|it| it.started_at.elapsed() < MAX_LOOKUP_AGE);
-        let lookup = lookup.unwrap_or_else(|| {
-            let lookup = Arc::new(RecentLookup {
-                started_at: Instant::now(),
-                result: OnceCell::new(),
-            });
-            insert_bounded(lookups, alias.to_owned(), lookup.clone());
-            lookup
-        });
-        let result = lookup.result.get_or_init(|| self.read_bank_id(alias));
-        result.await.clone()
+        check.get_or_init(read_next_bank).await.clone()
     }
 
     async fn read_bank_id(&self, alias: &str) -> Result<Option<BankId>, ClientError> {
@@ -120,9 +162,10 @@ impl BankResolver {
     ) -> Result<HashMap<&'a str, BankId>, ClientError> {
         let mut seen_aliases = HashSet::new();
         aliases.retain(|alias| seen_aliases.insert(*alias));
+        let resolver = self.for_call();
         let lookups: Vec<_> = aliases
             .iter()
-            .map(|alias| self.find_bank_id(alias))
+            .map(|alias| resolver.find_bank_id(alias))
             .collect();
         let mut results = stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUP_COUNT);
         let collect_ids = async {

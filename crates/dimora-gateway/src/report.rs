@@ -8,13 +8,35 @@ use std::sync::Arc;
 
 use dimora_client::{ClientError, ClientErrorKind, DetailsKeyring, TransferOutcome, Verified};
 use dimora_types::{
-    ConflictReason, Day, FirstStatus, RejectReason, TransferId, TransferResult, TransferStatus,
-    UnknownReason,
+    BankId, ConflictReason, Day, FirstStatus, RejectReason, TransferId, TransferRecord,
+    TransferResult, TransferStatus, UnknownReason,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::redating::{AmendableTransfer, send_transfers_with_redating};
+
+/// No bank has this id. It is the payee of the transfer that stands for an invalid ISO 20022 transaction.
+pub(crate) const NO_PAYEE: BankId = BankId(0);
+
+pub struct ResultDescription {
+    pub reason: &'static str,
+    pub iso_reason: &'static str,
+    pub message: &'static str,
+}
+
+/// The ledger keeps no cause for such a transaction.
+pub const INVALID_TRANSACTION: ResultDescription = ResultDescription {
+    reason: "invalid_transaction",
+    iso_reason: "FF01",
+    message: "the transaction was invalid; send its message again to read the cause",
+};
+
+/// Returns true if `record` stands for an invalid transaction, and so has neither its payee nor its amount.
+pub fn is_invalid_transaction(record: &TransferRecord) -> bool {
+    record.details.payee == NO_PAYEE
+        && record.status == TransferStatus::Rejected(RejectReason::ZeroAmount)
+}
 
 /// `settled` and `rejected` are final. `pending` is a two-phase transfer that awaits its payee.
 /// `unknown` is not an outcome: send the same transfer again, with the same id. `conflict` means
@@ -109,6 +131,16 @@ impl TransferReport {
         let mut report = Self::from_result(id, &outcome.result);
         if let Some(code) = outcome.payee_reason {
             report.iso_reason = Some(code.to_string().into());
+        }
+        report
+    }
+
+    pub fn from_record(id: TransferId, record: &TransferRecord) -> Self {
+        let mut report = Self::from_outcome(id, &TransferOutcome::from_record(record));
+        if is_invalid_transaction(record) {
+            report.reason = Some(INVALID_TRANSACTION.reason);
+            report.iso_reason = Some(INVALID_TRANSACTION.iso_reason.into());
+            report.message = Some(INVALID_TRANSACTION.message.into());
         }
         report
     }

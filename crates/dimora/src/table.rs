@@ -4,11 +4,29 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context as _, Result};
-use dimora_gateway::import::{TableRow, read_table};
+use clap::Args;
+use dimora_gateway::import::{
+    DecimalSeparator, Encoding, ImportOptions, Table, TableLayout, TableRow, read_table,
+};
 use dimora_types::PublicKey;
 
 use crate::cluster::read_public_key;
 use crate::files::{get_parent_directory, read_small_file};
+use crate::output::print_diagnostic;
+
+/// What the caller states about a CSV file, because the file does not.
+#[derive(Args)]
+pub struct TableOptions {
+    /// The encoding of a CSV file without a byte order mark, such as windows-1252 [default: UTF-8]
+    #[arg(long)]
+    encoding: Option<Encoding>,
+    /// `point` or `comma`, for amounts that are ambiguous without it
+    #[arg(long, value_name = "SEPARATOR")]
+    decimal_separator: Option<DecimalSeparator>,
+    /// A CSV column, or the label of a title, that changes nothing; may be repeated
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+}
 
 pub struct TableFile<'a> {
     path: &'a Path,
@@ -16,15 +34,31 @@ pub struct TableFile<'a> {
 }
 
 impl<'a> TableFile<'a> {
-    /// `columns` and `is_key` are those of [`read_table`].
+    /// `layout` and `is_key` are those of [`read_table`].
     pub fn read(
         path: &'a Path,
-        columns: &'static [&'static str],
+        layout: &TableLayout,
+        options: &TableOptions,
         is_key: impl Fn(&str) -> bool,
     ) -> Result<Self> {
         let content = read_small_file(path, "CSV file")?;
-        let rows = read_table(content.as_slice(), columns, is_key)
+        let options = ImportOptions {
+            encoding: options.encoding,
+            decimal_separator: options.decimal_separator,
+            ignored_columns: options.ignore_column.clone(),
+            ..ImportOptions::default()
+        };
+        let Table {
+            rows,
+            ignored_columns,
+        } = read_table(content.as_slice(), layout, &options, is_key)
             .with_context(|| format!("cannot read CSV file {}", path.display()))?;
+        if !ignored_columns.is_empty() {
+            print_diagnostic(format_args!(
+                "Ignored columns of {}: {ignored_columns:?}",
+                path.display()
+            ));
+        }
         Ok(Self { path, rows })
     }
 

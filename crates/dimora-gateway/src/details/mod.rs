@@ -17,6 +17,9 @@ pub(crate) use self::element::{Element, Group};
 use self::schema::{ROOT_TYPE, find_invalid_path, normalize_element, select_valid_children};
 pub(crate) use self::schema::{TypedElement, list_child_elements, list_root_elements};
 
+/// A tree takes over 100 times the bytes of its text. This leaves room for escapes and indentation.
+const MAX_TEXT_BYTES: usize = 16 * MAX_DETAILS_BYTES;
+
 /// The parties, accounts, identifiers and remittance information of a payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Element")]
@@ -30,6 +33,8 @@ pub enum DetailsError {
     InvalidElement(String),
     #[error("they have {0} bytes as JSON, and the limit is {MAX_DETAILS_BYTES}")]
     TooLarge(usize),
+    #[error(transparent)]
+    Syntax(#[from] serde_json::Error),
 }
 
 impl TryFrom<Element> for CustomerDetails {
@@ -61,6 +66,14 @@ impl CustomerDetails {
 
     pub(crate) fn to_raw_json(&self) -> Box<RawValue> {
         to_raw_value(self).expect("a tree of strings is serializable")
+    }
+
+    /// Parses `text`, and returns [`Self::to_checked_json`].
+    pub fn check_json(text: &str) -> Result<String, DetailsError> {
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(DetailsError::TooLarge(text.len()));
+        }
+        serde_json::from_str::<Self>(text)?.to_checked_json()
     }
 
     /// Checks details that a caller has written, and returns their canonical JSON.

@@ -11,7 +11,7 @@ const MAX_SERIAL_DIGIT_COUNT: usize = 5;
 const MIN_MONTH_NAME_LENGTH: usize = 3;
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Form {
+pub(crate) enum Form {
     /// A spreadsheet may read it as a date or a time, as it does `OKT-1`, `3-2` and `46388`.
     Plain,
     /// A spreadsheet may have written it. It has the pattern, such as `9/9/y` for `1/5/2027`.
@@ -89,7 +89,7 @@ fn is_cased(character: char) -> bool {
 }
 
 /// Returns the runs of digits and of letters.
-fn split_parts(text: &str) -> Vec<&str> {
+pub(crate) fn split_parts(text: &str) -> Vec<&str> {
     let mut parts = Vec::new();
     let mut rest = text;
     while let Some(start) = rest.find(|it| is_digit(it) || is_cased(it)) {

@@ -22,8 +22,9 @@ use dimora_types::{Guard, GuardMode, Transfer};
 use encoding_rs::{Encoding, UTF_8};
 
 pub use self::clashes::GuardClashes;
-use self::form::Form;
-use self::value::{Decimal, IdValue, MAX_EXACT_DIGIT_COUNT};
+pub(crate) use self::form::{Form, split_parts};
+use self::value::IdValue;
+pub(crate) use self::value::{Decimal, MAX_EXACT_DIGIT_COUNT};
 use crate::import::instruction::is_uuid;
 
 /// The value guard, and the form guard.

@@ -9,7 +9,7 @@ use super::form::{Form, is_year};
 use crate::import::words::is_digits;
 
 /// A spreadsheet keeps this many significant digits of a number, and Excel zeroes the others.
-pub(super) const MAX_EXACT_DIGIT_COUNT: usize = 15;
+pub(crate) const MAX_EXACT_DIGIT_COUNT: usize = 15;
 
 #[derive(Debug, PartialEq, Eq, BorshSerialize)]
 pub(super) enum IdValue {
@@ -24,7 +24,7 @@ pub(super) enum IdValue {
 
 /// The magnitude `digits` × 10^`exponent`. `digits` neither starts nor ends with a zero.
 #[derive(Debug, PartialEq, Eq, BorshSerialize)]
-pub(super) struct Decimal {
+pub(crate) struct Decimal {
     pub digits: String,
     pub exponent: i64,
 }

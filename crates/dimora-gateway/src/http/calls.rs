@@ -48,8 +48,8 @@ pub fn report_not_found(key: TransferKey) -> TransferReport {
 
 impl Gateway {
     /// Must precede the request that finds `key` pending.
-    pub fn start_wait(&self, key: TransferKey, wait: WaitSeconds) -> Option<OutcomeWait> {
-        (wait.0 > 0).then(|| OutcomeWait::new(&self.outcomes, key, wait.to_duration()))
+    pub fn start_wait(&self, key: TransferKey, timeout: Duration) -> Option<OutcomeWait> {
+        (!timeout.is_zero()).then(|| OutcomeWait::new(&self.outcomes, key, timeout))
     }
 
     /// Returns `None` at the timeout of `wait`, or when the gateway shuts down.
@@ -91,7 +91,7 @@ impl Gateway {
         wait: WaitSeconds,
     ) -> impl Future<Output = TimedReport> {
         let key = self.get_own_key(item.transfer.id);
-        let wait = (item.transfer.is_two_phase).then(|| self.start_wait(key, wait));
+        let wait = (item.transfer.is_two_phase).then(|| self.start_wait(key, wait.to_duration()));
         // A failure of the details secret must not fail the transfers that need none.
         let answer = match item.details {
             Some(_) => self.sealed_transfers.send_item(item, permit),
@@ -141,7 +141,7 @@ impl Gateway {
     pub async fn read_transfer(
         &self,
         key: TransferKey,
-        wait: WaitSeconds,
+        wait: Duration,
     ) -> Result<(TransferReport, Verified<Option<TransferRecord>>), ClientError> {
         let wait = self.start_wait(key, wait);
         let mut answer = self.client().get_transfer(key).await?;
@@ -154,9 +154,7 @@ impl Gateway {
             answer = self.client().get_transfer(key).await?;
         }
         let report = match &answer.value {
-            Some(record) => {
-                TransferReport::from_outcome(key.id, &TransferOutcome::from_record(record))
-            }
+            Some(record) => TransferReport::from_record(key.id, record),
             None => report_not_found(key),
         };
         Ok((report, answer))

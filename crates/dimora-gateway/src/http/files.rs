@@ -37,6 +37,10 @@ pub struct FileOptions {
     #[serde(default)]
     #[param(required = false)]
     allow_old_file: bool,
+    /// Pays new CSV ids that a spreadsheet would convert, such as dates. A converted copy may pay again.
+    #[serde(default)]
+    #[param(required = false)]
+    allow_ambiguous_ids: bool,
     /// Comma-separated CSV columns, or elements of an XML envelope, that cannot change a payment.
     ignore_columns: Option<String>,
 }
@@ -76,6 +80,7 @@ pub async fn import_file(
             .collect(),
         created_at,
         allow_old_file: options.allow_old_file,
+        allow_ambiguous_ids: options.allow_ambiguous_ids,
         open_day: gateway.open_day.get_known_day(),
     };
     let accept = request.headers().get(header::ACCEPT);

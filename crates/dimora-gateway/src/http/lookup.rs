@@ -13,7 +13,7 @@ use super::extract::{Path, Query};
 use super::response::TransferResponse;
 use super::state::SharedGateway;
 use super::transfer_body::parse_id;
-use crate::report::{Status, describe_missing_payment};
+use crate::report::{Status, describe_missing_payment, is_invalid_transaction};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -62,13 +62,16 @@ pub async fn get_transfer(
         None => own_bank,
     };
     let key = TransferKey { payer, id };
-    let (mut report, answer) = gateway.read_transfer(key, options.wait_s).await?;
+    let (mut report, answer) = gateway
+        .read_transfer(key, options.wait_s.to_duration())
+        .await?;
     // The record of a submission that was not executed only retains its id.
     let status_code = match report.status {
         Status::Unknown => StatusCode::NOT_FOUND,
         _ => StatusCode::OK,
     };
-    let details = (answer.value.filter(|_| status_code == StatusCode::OK)).map(|it| it.details);
+    let has_details = |it: &_| status_code == StatusCode::OK && !is_invalid_transaction(it);
+    let details = answer.value.filter(has_details).map(|it| it.details);
     let payee = match details {
         // A transfer that was rejected as `unknown_payee` has no bank to name.
         Some(details) => gateway.client().get_bank(details.payee).await?,

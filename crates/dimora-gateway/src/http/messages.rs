@@ -1,5 +1,8 @@
 //! Takes and delivers single ISO 20022 messages.
 
+use std::sync::OnceLock;
+use std::time::Instant;
+
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::rejection::BytesRejection;
@@ -7,7 +10,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use dimora_client::read_wall_clock;
+use dimora_client::{ClientError, read_wall_clock};
 use dimora_types::{Amount, TransferId, TransferKey};
 use futures::StreamExt as _;
 use serde::Deserialize;
@@ -102,11 +105,7 @@ pub async fn send_message(
     let permit: SharedPermit = (gateway.pending_transfers)
         .acquire_permits(message.transaction_count())?
         .into();
-    let plan = message.plan_actions(
-        &gateway.message_banks,
-        &gateway.delivered,
-        gateway.instant_timeout,
-    );
+    let plan = message.plan_actions(&gateway.banks, &gateway.delivered, gateway.instant_timeout);
     let plan = plan.await?;
     let has_reads = (plan.iter()).any(|it| {
         matches!(
@@ -119,8 +118,18 @@ pub async fn send_message(
     } else {
         plan.len()
     };
+    let reads = StatusReads {
+        deadline: Instant::now() + options.wait_s.to_duration(),
+        failure: OnceLock::new(),
+    };
     let results = futures::stream::iter(plan).map(|planned| {
-        let result = perform_action(&gateway, planned.action, permit.clone(), options.wait_s);
+        let result = perform_action(
+            &gateway,
+            planned.action,
+            permit.clone(),
+            options.wait_s,
+            &reads,
+        );
         async move { (planned.reported_ids, planned.reports_date, result.await) }
     });
     let mut results: Vec<_> = results.buffered(concurrency).collect().await;
@@ -142,6 +151,14 @@ async fn read_message(body: Bytes, options: ImportOptions) -> Result<IsoMessage,
     }
     let task = tokio::task::spawn_blocking(move || IsoMessage::read(&body, &options));
     (task.await).map_err(|error| ImportError::Io(error.into()))?
+}
+
+/// What the status requests of one message share, since only some of them run at a time.
+struct StatusReads {
+    /// The end of the wait for the payees' decisions.
+    deadline: Instant,
+    /// The first error, which answers the requests that have not begun.
+    failure: OnceLock<ClientError>,
 }
 
 enum ActionResult {
@@ -167,6 +184,7 @@ async fn perform_action(
     action: Action,
     permit: SharedPermit,
     wait: WaitSeconds,
+    reads: &StatusReads,
 ) -> ActionResult {
     match action {
         Action::Pay(item) => {
@@ -182,8 +200,8 @@ async fn perform_action(
         Action::Resolve(key, decision) => {
             ActionResult::Payment(gateway.resolve_transfer(key, decision, permit).await.0)
         }
-        Action::ReadStatus(key) => read_status(gateway, key, wait, false).await,
-        Action::ReadNoticeStatus(key) => read_status(gateway, key, wait, true).await,
+        Action::ReadStatus(key) => read_status(gateway, key, reads, false).await,
+        Action::ReadNoticeStatus(key) => read_status(gateway, key, reads, true).await,
     }
 }
 
@@ -192,12 +210,18 @@ async fn perform_action(
 async fn read_status(
     gateway: &Gateway,
     key: TransferKey,
-    wait: WaitSeconds,
+    reads: &StatusReads,
     expects_notice: bool,
 ) -> ActionResult {
-    let (report, answer) = match gateway.read_transfer(key, wait).await {
+    let wait = reads.deadline.saturating_duration_since(Instant::now());
+    let result = match reads.failure.get() {
+        Some(error) => Err(error),
+        None => (gateway.read_transfer(key, wait).await)
+            .map_err(|error| reads.failure.get_or_init(|| error)),
+    };
+    let (report, answer) = match result {
         Ok(result) => result,
-        Err(error) => return ActionResult::Payment(TransferReport::from_error(key.id, &error)),
+        Err(error) => return ActionResult::Payment(TransferReport::from_error(key.id, error)),
     };
     match (answer.value).map(|record| record.details.amount == Amount::ZERO) {
         Some(true) => ActionResult::Notice(report),

@@ -36,8 +36,6 @@ pub struct ServerOptions {
 
 pub struct Gateway {
     pub banks: BankResolver,
-    /// See [`BankResolver::with_shared_lookups`].
-    pub message_banks: BankResolver,
     own_bank: BankId,
     pub plain_transfers: Batcher<AmendableTransfer>,
     pub sealed_transfers: Batcher<AmendableTransfer>,
@@ -71,7 +69,6 @@ impl Gateway {
         client.connect();
         let banks = BankResolver::new(keyring.clone());
         Self {
-            message_banks: banks.with_shared_lookups(),
             banks,
             own_bank: client.bank().expect("a gateway has the key of a bank"),
             plain_transfers: Batcher::start(keyring.clone()),

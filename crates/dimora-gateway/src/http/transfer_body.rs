@@ -3,18 +3,19 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use dimora_client::read_wall_clock;
+use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{
     Amount, BankId, Currency, ReasonCode, RepeatChecks, Return, Transfer, TransferId,
 };
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::error::ApiError;
 use super::extract::parse_optional_time;
 use crate::banks::HeadOffices;
 use crate::details::CustomerDetails;
-use crate::import::{WrittenId, derive_text_id, normalize_reference};
+use crate::import::{WrittenId, check_new_text_id, derive_text_id, normalize_reference};
 use crate::redating::AmendableTransfer;
 use crate::two_phase::make_instant;
 
@@ -53,7 +54,7 @@ pub struct TransferBody {
     is_instant: bool,
     /// Customer details, with the element names of a pacs.008 transaction. Only the payee can read them.
     #[schema(value_type = Option<Object>)]
-    details: Option<CustomerDetails>,
+    details: Option<Box<RawValue>>,
     /// The transfer from the payee that this one returns, wholly or in part.
     return_of: Option<ReturnBody>,
 }
@@ -78,6 +79,12 @@ impl ReturnBody {
 }
 
 impl TransferBody {
+    /// Returns the refusal of an id that only a repeat may have.
+    pub async fn check_new_id(&self, client: &Client) -> Result<Result<(), ApiError>, ClientError> {
+        let result = check_new_text_id(client, &self.id).await?;
+        Ok(result.map_err(|cause| ApiError::from_field("id", cause)))
+    }
+
     /// `payees` has the bank of `self.payee`, if there is one. `is_last` says that no transfer
     /// follows this one in its request.
     pub fn build_transfer(
@@ -124,7 +131,7 @@ impl TransferBody {
             let accepted_at = created_at.unwrap_or(transfer.created_at);
             make_instant(&mut transfer, accepted_at.saturating_add(instant_timeout));
         }
-        let details = self.details.as_ref().map(CustomerDetails::to_checked_json);
+        let details = (self.details.as_ref()).map(|json| CustomerDetails::check_json(json.get()));
         let details =
             (details.transpose()).map_err(|cause| ApiError::from_field("details", cause))?;
         let head_office = head_offices.get(&transfer.payee).copied();

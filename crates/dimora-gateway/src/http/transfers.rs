@@ -77,6 +77,7 @@ pub async fn send_transfer(
         .find_head_offices(payees.values().copied().collect())
         .await?;
     let item = body.build_transfer(&payees, &head_offices, true, gateway.instant_timeout)?;
+    body.check_new_id(gateway.client()).await??;
     let (report, receipt, ledger_time) = if options.receipt {
         send_with_receipt(&gateway, item, options.wait_s).await
     } else {
@@ -99,7 +100,7 @@ async fn send_with_receipt(
     wait: WaitSeconds,
 ) -> (TransferReport, Option<ReceiptFile>, Duration) {
     let key = gateway.get_own_key(item.transfer.id);
-    let wait = (item.transfer.is_two_phase).then(|| gateway.start_wait(key, wait));
+    let wait = (item.transfer.is_two_phase).then(|| gateway.start_wait(key, wait.to_duration()));
     let start = Instant::now();
     let (mut reports, answer) = send_and_report(gateway.banks.keyring(), vec![item]).await;
     let (mut report, ledger_time) = (reports.remove(0), start.elapsed());
@@ -150,6 +151,7 @@ pub async fn send_bulk_transfers(
             index + 1 == count,
             gateway.instant_timeout,
         );
+        let transfer = item.check_new_id(gateway.client()).await?.and(transfer);
         transfers
             .push(transfer.map_err(|error| error.prefix_path(format_args!("transfers[{index}]")))?);
     }

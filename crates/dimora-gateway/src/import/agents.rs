@@ -2,7 +2,7 @@
 //!
 //! Invariant: a file is paid only if every identifier that names a member names the expected one.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 
 use borsh::BorshSerialize;
@@ -164,10 +164,17 @@ impl Agents {
         banks: &BankResolver,
     ) -> Result<HashMap<Label, BankId>, SubmissionError> {
         let checks = (self.checks.keys()).filter(|check| check.kind != AliasKind::FreeText);
-        let checked_aliases = checks.map(|check| &check.alias);
-        let aliases: BTreeSet<_> = self.payees.keys().chain(checked_aliases).cloned().collect();
-        let look_up = |alias: Label| async move {
-            match banks.find_bank_id(alias.as_str()).await {
+        let checked_aliases = checks.map(|check| (&check.alias, check.is_required));
+        let mut aliases = BTreeMap::<Label, bool>::new();
+        for (alias, is_required) in checked_aliases.chain(self.payees.keys().map(|it| (it, true))) {
+            *aliases.entry(alias.clone()).or_default() |= is_required;
+        }
+        let look_up = |(alias, is_required): (Label, bool)| async move {
+            let bank = match is_required {
+                true => banks.find_bank_id(alias.as_str()).await,
+                false => banks.find_recent_bank_id(alias.as_str()).await,
+            };
+            match bank {
                 Ok(bank) => Ok(bank.map(|bank| (alias, bank))),
                 Err(source) => Err(SubmissionError::Lookup { alias, source }),
             }

@@ -10,7 +10,7 @@ use dimora_types::{
 use super::number::NumberError;
 
 const READING_ADVICE: &str = "Restore any lost line end or quote, and give every row all its cells. \
-    If the row is correct, enclose its texts and names in quotes, or write its amount with all decimals";
+    If the row is correct, enclose its texts and names in quotes, or state the sum in a title such as Total: 30.00";
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
@@ -156,6 +156,12 @@ pub enum Problem {
          add its time and UTC offset, or set --created-at to when the file was first sent"
     )]
     CoarseDate,
+    #[error(
+        "{0:?} is new, and a spreadsheet would convert it or may have written it, so one payment could \
+         get two ids. If a spreadsheet has saved this file, restore its ids. Otherwise give the unpaid \
+         rows ids that start with a word such as PAYMENT, or keep them and pass --allow-ambiguous-ids. Never change a paid id"
+    )]
+    ConvertibleId(String),
     #[error("{0:?} is not a UUID")]
     InvalidUuid(String),
     #[error(transparent)]
@@ -174,7 +180,7 @@ pub enum Problem {
     },
     #[error("no header row; expected the columns {}", .0.join(", "))]
     MissingHeader(&'static [&'static str]),
-    #[error("column {name:?} is not one of {}", expected.join(", "))]
+    #[error("column {name:?} is not one of {}; if it changes nothing, pass --ignore-column {name:?}", expected.join(", "))]
     UnexpectedColumn {
         name: String,
         expected: &'static [&'static str],

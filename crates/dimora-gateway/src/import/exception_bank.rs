@@ -48,9 +48,8 @@ pub async fn find_exception_bank(
     }
     let delivered_payer =
         (exception.original_payer).filter(|_| exception.kind != ExceptionKind::Recall);
-    if matches!(exception.action, ExceptionAction::ReadStatus) {
-        let own_bank = banks.client().bank().map_err(SubmissionError::Read)?;
-        return Ok(delivered_payer.unwrap_or(own_bank));
+    if matches!(exception.action, ExceptionAction::ReadStatus) && delivered_payer.is_none() {
+        return banks.client().bank().map_err(SubmissionError::Read);
     }
     // A scheme addresses such messages to its clearing system, which is no member.
     let mut expected = delivered_payer.map(|payer| ("original's payer", payer));
@@ -60,7 +59,9 @@ pub async fn find_exception_bank(
             source,
         };
         match (
-            find_banks(banks, alias).await.map_err(fail_lookup)?,
+            find_banks(banks, alias, expected.is_none())
+                .await
+                .map_err(fail_lookup)?,
             expected,
         ) {
             (Some((bank, None)), None) => expected = Some(("receiver", bank)),
@@ -93,8 +94,13 @@ pub async fn find_exception_bank(
 async fn find_banks(
     banks: &BankResolver,
     alias: &Label,
+    selects_bank: bool,
 ) -> Result<Option<(BankId, Option<BankId>)>, ClientError> {
-    Ok(match banks.find_bank_id(alias.as_str()).await? {
+    let bank = match selects_bank {
+        true => banks.find_bank_id(alias.as_str()).await?,
+        false => banks.find_recent_bank_id(alias.as_str()).await?,
+    };
+    Ok(match bank {
         Some(bank) if is_bic(&alias.as_str().to_ascii_uppercase()) => {
             Some((bank, banks.find_head_office(bank).await?))
         }

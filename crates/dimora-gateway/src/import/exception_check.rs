@@ -11,12 +11,12 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 
 use super::error::Problem;
 use super::exception_bank::read_own_outcome;
-use super::message::NO_PAYEE;
 use super::stated_original::{OriginalPayment, report_difference};
 use super::transaction::{Exception, ExceptionAction, ExceptionKind};
 use crate::banks::BankResolver;
 use crate::delivered::{DeliveredPayments, Delivery};
 use crate::entry_search::{EntryTargets, find_entries, get_transfer_key};
+use crate::report::NO_PAYEE;
 use crate::resolved_entry::resolve_entries;
 use crate::time::MAX_CLOCK_LEAD;
 
@@ -39,7 +39,7 @@ pub struct CheckedException {
 impl CheckedException {
     pub fn new(mut exception: Box<Exception>, bank: BankId) -> Self {
         Self {
-            problem: exception.contradiction.take(),
+            problem: exception.problem.take(),
             exception,
             bank,
             currency: None,

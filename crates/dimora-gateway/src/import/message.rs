@@ -21,6 +21,7 @@ use super::error::{ImportError, Location, Problem};
 use super::exception_bank::{find_exception_bank, read_own_outcome};
 use super::exception_check::{CheckedException, check_exceptions};
 use super::instruction::OriginalIds;
+use super::new_ids::check_new_ids;
 use super::options::ImportOptions;
 use super::pacs::{InputKind, read_pacs};
 use super::payment_file::FileFormat;
@@ -31,11 +32,10 @@ use crate::banks::BankResolver;
 use crate::delivered::DeliveredPayments;
 use crate::identity::convert_to_check;
 use crate::redating::AmendableTransfer;
+use crate::report::{INVALID_TRANSACTION, NO_PAYEE};
 use crate::two_phase::make_instant;
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 32;
-/// No bank has this id. It is the payee of the transfer that stands for an invalid transaction.
-pub(super) const NO_PAYEE: BankId = BankId(0);
 
 /// A message that has been read to its end.
 pub struct IsoMessage {
@@ -90,7 +90,7 @@ impl Rejection {
             Some(Problem::Currency(_)) => ("invalid_amount", "AM03"),
             Some(Problem::OtherOriginal { .. }) => ("other_original", "NOOR"),
             Some(Problem::UnknownOriginal | Problem::ExpiredOriginal) => ("not_found", "NOOR"),
-            _ => ("invalid_transaction", "FF01"),
+            _ => (INVALID_TRANSACTION.reason, INVALID_TRANSACTION.iso_reason),
         };
         Self {
             reason,
@@ -155,6 +155,7 @@ impl IsoMessage {
         delivered: &DeliveredPayments,
         instant_timeout: Duration,
     ) -> Result<Vec<PlannedTransaction>, SubmissionError> {
+        let banks = &banks.for_call();
         let lookups = futures::stream::iter(self.transactions).map(|it| resolve_banks(banks, it));
         let mut resolved: Vec<_> =
             (lookups.buffered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect()).await?;
@@ -262,15 +263,21 @@ async fn resolve_payment(
     let checks = std::mem::take(&mut payment.checks);
     (agents.add_transfer(instruction.payee.clone(), checks, instruction.position))
         .map_err(ImportError::from)?;
-    let (payee, error) = match agents.resolve_payees(banks, FileFormat::Iso20022).await {
-        Ok(members) if !payment.is_possible_duplicate => {
-            let payee = members[&instruction.payee];
-            return Ok(Resolved::Payment(payment.into(), payee, None));
-        }
+    let format = FileFormat::Iso20022;
+    let (payee, error) = match agents.resolve_payees(banks, format).await {
         Ok(members) => {
-            let location = Location::Transaction(instruction.position);
-            let error = Problem::UnidentifiedDuplicate.at(location);
-            (Some(members[&instruction.payee]), error)
+            let payee = members[&instruction.payee];
+            let result = match payment.is_possible_duplicate {
+                true => Err(Problem::UnidentifiedDuplicate),
+                false => check_new_ids(format, &instruction.original, &ImportOptions::default()),
+            };
+            match result {
+                Ok(()) => return Ok(Resolved::Payment(payment.into(), payee, None)),
+                Err(problem) => (
+                    Some(payee),
+                    problem.at(format.get_location(instruction.position)),
+                ),
+            }
         }
         Err(SubmissionError::File(error @ ImportError::Invalid { .. })) => {
             let payee = banks.find_bank_id(instruction.payee.as_str()).await;

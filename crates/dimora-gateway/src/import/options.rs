@@ -60,6 +60,8 @@ pub struct ImportOptions {
     pub created_at: Option<Timestamp>,
     /// Ignores the dates in the file, so that a transfer from before the id window is paid.
     pub allow_old_file: bool,
+    /// Pays new CSV ids that a spreadsheet would convert, such as `1/8/2027`.
+    pub allow_ambiguous_ids: bool,
     /// The ledger's open business day. After a cut-off it is a later date than today's in UTC.
     pub open_day: Option<Day>,
 }

@@ -18,6 +18,7 @@ use super::dates::{TimeRange, get_id_time};
 use super::error::{ImportError, Location, Problem};
 use super::id_variants::{Sample, SampleRows};
 use super::instruction::Instruction;
+use super::new_ids::check_new_ids;
 use super::options::ImportOptions;
 use super::pacs::{InputKind, read_pacs};
 use super::transaction::Transaction;
@@ -65,6 +66,8 @@ pub struct PaymentFile {
     pub(super) has_details: bool,
     /// The dates that end last, and the position of their first transfer.
     pub(super) latest_dates: Option<(TimeRange, u64)>,
+    /// The error of the first transfer that only a repeat may be.
+    new_id_error: Option<ImportError>,
     pub(super) samples: Vec<Sample>,
     ignored_columns: Vec<String>,
     pub(super) agents: Agents,
@@ -89,6 +92,7 @@ impl PaymentFile {
         let mut first_id = None;
         let mut has_all_dates = true;
         let mut has_details = false;
+        let mut new_id_error = None;
         let mut sample_rows = SampleRows::default();
         let encoding = options.encoding.and_then(|it| it.0);
         let mut latest_dates: Option<(TimeRange, u64)> = None;
@@ -103,6 +107,10 @@ impl PaymentFile {
             }
             if instruction.dates.map(|it| it.end) > latest_dates.map(|it| it.0.end) {
                 latest_dates = instruction.dates.map(|dates| (dates, instruction.position));
+            }
+            if new_id_error.is_none() {
+                let problem = check_new_ids(format, &instruction.original, options).err();
+                new_id_error = problem.map(|it| it.at(format.get_location(instruction.position)));
             }
             has_details |= instruction.details.is_some();
             has_all_dates &= instruction.dates.is_some();
@@ -158,6 +166,7 @@ impl PaymentFile {
             has_all_dates,
             has_details,
             latest_dates,
+            new_id_error,
             samples,
             ignored_columns,
             agents,
@@ -190,6 +199,11 @@ impl PaymentFile {
     /// can change with the current time.
     pub fn has_all_dates(&self) -> bool {
         self.has_all_dates
+    }
+
+    /// Returns an error that refuses the file, unless the ledger knows the id that it names.
+    pub fn get_new_id_error(&self) -> Option<&ImportError> {
+        self.new_id_error.as_ref()
     }
 
     /// The names of the CSV columns that have no effect.

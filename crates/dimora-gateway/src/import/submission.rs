@@ -15,6 +15,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::error::{ImportError, Problem};
 use super::id_variants::find_paid_variant;
 use super::instruction::Instruction;
+use super::new_ids::find_refused_id;
 use super::payee_variants::find_ambiguous_payee;
 use super::payment_file::{FileFormat, PaymentFile};
 use super::transfer_builder::TransferBuilder;
@@ -90,7 +91,10 @@ impl Submission {
         {
             return Err(Problem::CoarseDate.at(format.get_location(position)).into());
         }
-        let payees = file.agents.resolve_payees(banks, format).await?;
+        let payees = file
+            .agents
+            .resolve_payees(&banks.for_call(), format)
+            .await?;
         let head_offices = banks.find_head_offices(payees.values().copied().collect());
         let head_offices = head_offices.await.map_err(SubmissionError::Read)?;
         let task = spawn_blocking(move || {
@@ -98,22 +102,34 @@ impl Submission {
                 TransferBuilder::new(&mut file, payees, head_offices, default_time, id_window)?;
             io::Result::Ok((file, builder))
         });
-        let (file, builder) =
+        let (mut file, builder) =
             (task.await.map_err(io::Error::from).flatten()).map_err(ImportError::from)?;
-        let (client, positions) = (banks.client(), file.agents.payee_positions());
+        let client = banks.client();
+        let mut spool_error = None;
+        let has_details = file.has_details;
         let find_problem = async {
-            if file.has_details {
+            if has_details {
                 let payees: Vec<_> = builder.payees.values().copied().collect();
                 let keyring = banks.keyring();
                 futures::try_join!(keyring.set_up_key(), keyring.get_keys(&payees))?;
             }
             if format == FileFormat::Csv
                 && let Some(problem) =
-                    find_ambiguous_payee(client, positions, &builder.payees).await?
+                    find_ambiguous_payee(client, file.agents.payee_positions(), &builder.payees)
+                        .await?
             {
                 return Ok(Some(problem));
             }
-            find_paid_variant(client, &file.samples, &builder.payees).await
+            let problem = find_paid_variant(client, &file.samples, &builder.payees).await?;
+            if problem.is_some() || file.get_new_id_error().is_none() {
+                return Ok(problem);
+            }
+            let options = file.options.clone();
+            let mut keep_error = |error| spool_error = Some(error);
+            let instructions = file.read_instructions().map_err(&mut keep_error);
+            let instructions = instructions.into_iter().flatten();
+            let instructions = instructions.map_while(|item| item.map_err(&mut keep_error).ok());
+            find_refused_id(client, instructions, format, &options).await
         };
         let stop_cause = tokio::select! {
             biased;
@@ -126,13 +142,16 @@ impl Submission {
                     error @ (ClientError::DetailsSecretFile { .. }
                     | ClientError::DetailsKeyMissing { .. }),
                 ) => return Err(SubmissionError::DetailsSecret(error)),
-                Err(error) if file.has_details => {
+                Err(error) if has_details => {
                     Some(format!("the lookup of the details keys failed: {error}"))
                 }
                 Err(error) => Some(format!("the lookup of its ids failed: {error}")),
             },
             cause = cancellation => Some(cause.to_owned()),
         };
+        if let Some(error) = spool_error {
+            return Err(ImportError::from(error).into());
+        }
         let mut submission = Self {
             keyring: banks.keyring().with_overload_retries(),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),

@@ -86,8 +86,8 @@ pub struct Exception {
     /// The identifiers that its status repeats.
     pub reported_ids: OriginalIds,
     pub stated: StatedOriginal,
-    /// Why the transaction disagrees with itself or with its group.
-    pub contradiction: Option<Problem>,
+    /// Why the transaction, read by itself, must have no effect.
+    pub problem: Option<Problem>,
     /// The latest time at which its message can have been created.
     pub created_by: Option<Timestamp>,
     pub action: ExceptionAction,

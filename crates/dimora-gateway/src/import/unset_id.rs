@@ -16,6 +16,9 @@ const NULL_WORDS: [&str; 9] = [
     "notprovided",
     "objectobject",
 ];
+/// What banks write for a missing reference. Earlier releases took these for ids, so unlike
+/// [`NULL_WORDS`] they take part in every derivation.
+const PLACEHOLDER_WORDS: [&str; 3] = ["nonref", "noref", "noreference"];
 /// A padded counter can start at 0, and has at most the 20 digits of a 64-bit number.
 const MAX_COUNTER_LENGTH: usize = 20;
 /// `urn:uuid:` without its separators.
@@ -33,11 +36,17 @@ pub(super) fn check_assigned(text: &str) -> Result<(), Problem> {
     Ok(())
 }
 
+fn list_characters(text: &str) -> impl Iterator<Item = char> + Clone {
+    let alphanumerics = text.chars().filter(|it| it.is_alphanumeric());
+    alphanumerics.map(|it| it.to_ascii_lowercase())
+}
+
+pub(super) fn is_placeholder(text: &str) -> bool {
+    (PLACEHOLDER_WORDS.iter()).any(|word| list_characters(text).eq(word.chars()))
+}
+
 pub(super) fn is_unset(text: &str) -> bool {
-    let characters = || {
-        let alphanumerics = text.chars().filter(|it| it.is_alphanumeric());
-        alphanumerics.map(|it| it.to_ascii_lowercase())
-    };
+    let characters = || list_characters(text);
     let is_template = text.starts_with("${") || text.starts_with("{{");
     let is_urn = characters().take(URN_PREFIX.len()).eq(URN_PREFIX.chars());
     let prefix_length = if is_urn { URN_PREFIX.len() } else { 0 };

@@ -2,10 +2,12 @@
 
 use std::str::FromStr;
 
+use dimora_client::{Client, ClientError};
 use dimora_types::{BankId, RepeatChecks, Timestamp, Transfer, TransferId};
 
 use super::dates::{IdForm, find_creation_time};
 use super::error::Problem;
+use super::new_ids::check_new_text_id;
 use super::text_id::parse_text_id;
 use crate::guards::{IdSource, derive_id_guards};
 use crate::id_note::build_id_note;
@@ -40,6 +42,11 @@ impl From<TransferId> for WrittenId {
 }
 
 impl WrittenId {
+    /// See [`check_new_text_id`].
+    pub async fn check_new(&self, client: &Client) -> Result<Result<(), Problem>, ClientError> {
+        check_new_text_id(client, &self.text).await
+    }
+
     /// Dates `transfer` by `stated_time` or by this id, and adds its repeat checks and its note. If
     /// neither is a date, it keeps its `created_at`, which is the current time. `head_office` is
     /// that of its payee.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use dimora_gateway::guards::{GuardClashes, Guards, IdSource, derive_id_guards};
-use dimora_gateway::import::derive_text_id;
+use dimora_gateway::import::{derive_text_id, is_convertible};
 use dimora_types::{Amount, BankId, Currency, GuardMode, Timestamp, Transfer};
 use encoding_rs::UTF_8;
 
@@ -252,8 +252,7 @@ fn guards_never_change() {
 
 /// A guard for one of these would also refuse ordinary series; see `journal/id-guards.md`.
 #[test]
-#[should_panic(expected = "7 rewrites were missed")]
-fn rewrite_that_changes_the_value_and_keeps_the_form_is_a_repeat() {
+fn id_whose_rewrite_no_guard_recognises_is_refused_from_its_first_use() {
     let rewrites = [
         ("1/8/2027", "08/01/2027"),
         ("JAN-1", "46388"),
@@ -263,9 +262,30 @@ fn rewrite_that_changes_the_value_and_keeps_the_form_is_a_repeat() {
         ("1 2/6", "1 1/3"),
         ("0E5", "0"),
     ];
-    let missed = rewrites
-        .iter()
-        .filter(|(original, saved)| !is_repeat(original, saved));
-    let count = missed.count();
-    assert!(count == 0, "{count} rewrites were missed");
+    for (original, _) in rewrites {
+        assert!(is_convertible(original), "{original}");
+    }
+    for id in [
+        "2027-01", "5.10", "March 5", "sep2027", "10:30", "1 25/100", "9-9-08",
+    ] {
+        assert!(is_convertible(id), "{id}");
+    }
+    for id in [
+        "INV-1",
+        "INV-2027-01",
+        "T17",
+        "0042",
+        "46388",
+        "2027-001",
+        "2027.001",
+        "13-45",
+        "12e3",
+        "MARKET-1",
+        "202701090000123",
+        "20270109-1030-0001-01",
+        "PAYMENT-1/8/2027",
+        "PAYMENT 20270109000012367",
+    ] {
+        assert!(!is_convertible(id), "{id}");
+    }
 }

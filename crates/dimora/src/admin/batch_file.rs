@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use dimora_gateway::import::{TableRow, normalize_reference};
+use dimora_gateway::import::{TableLayout, TableRow, find_padded_alias, normalize_reference};
 use dimora_types::{
     ActionBatch, AdminAction, AliasIndex, Digest, Directory, MAX_BATCH_ACTION_COUNT,
     MAX_REQUEST_BYTES, encode, measure_encoded_len,
@@ -13,7 +13,7 @@ use dimora_types::{
 
 use super::action::{AccountOptions, ActionOptions, BankOptions, FundingOptions};
 use crate::output::print_diagnostic;
-use crate::table::{TableFile, parse_cell, parse_required_cell};
+use crate::table::{TableFile, TableOptions, parse_cell, parse_required_cell};
 
 const COLUMNS: &[&str] = &[
     "action",
@@ -25,6 +25,13 @@ const COLUMNS: &[&str] = &[
     "currency",
     "reference",
 ];
+
+const LAYOUT: TableLayout = TableLayout {
+    columns: COLUMNS,
+    bank_column: "bank",
+    amount_columns: &["amount"],
+    text_columns: &["reference"],
+};
 
 /// Each action with the columns that it takes. Every row may have a currency, since that alone
 /// changes nothing, and spreadsheets often fill the whole column.
@@ -50,13 +57,17 @@ pub struct BatchOptions {
     /// A CSV file with the columns action, bank, public_key, bic, member_id, amount, currency and
     /// reference, as far as its actions need them
     file: PathBuf,
+    #[command(flatten)]
+    table: TableOptions,
 }
 
 impl BatchOptions {
     /// Checks each row against the members after the rows before it.
     pub fn read_batch(&self, directory: &Directory) -> Result<AdminAction> {
         let path = self.file.display();
-        let table = TableFile::read(&self.file, COLUMNS, |cell| find_action(cell).is_some())?;
+        let table = TableFile::read(&self.file, &LAYOUT, &self.table, |cell| {
+            find_action(cell).is_some()
+        })?;
         ensure!(
             (1..=MAX_BATCH_ACTION_COUNT).contains(&table.rows.len()),
             "{path} has {} actions, and a batch holds 1 to {MAX_BATCH_ACTION_COUNT}",
@@ -77,6 +88,18 @@ impl BatchOptions {
                 "resume-bank would execute before the bank's suspend-debits above; remove that row"
             );
             Ok(action)
+        })?;
+        // A later row may register the bank that a number stands for.
+        table.convert_rows(|row| {
+            let bank = row.get_cell("bank").unwrap_or_default();
+            match find_padded_alias(directory.banks(), bank) {
+                Some(other) => bail!(
+                    "bank {bank:?} may be {:?}, another bank, after a spreadsheet dropped its zeros; \
+                     write the bank's name or BIC",
+                    other.as_str()
+                ),
+                None => Ok(()),
+            }
         })?;
         warn_of_repeated_rows(&table.rows, &actions);
         let batch = ActionBatch::new(actions, Digest(rand::random()));
@@ -111,7 +134,7 @@ fn parse_row(row: &TableRow, table: &TableFile) -> Result<ActionOptions> {
     let read_account = || {
         anyhow::Ok(AccountOptions {
             bank: read_bank()?,
-            amount: (row.parse_money("amount", "currency")?).context("amount is missing")?,
+            amount: (row.parse_money()?).context("amount is missing")?,
         })
     };
     let read_funding = || {

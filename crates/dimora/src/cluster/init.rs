@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use clap::Args;
-use dimora_gateway::import::TableRow;
+use dimora_gateway::import::{TableLayout, TableRow};
 use dimora_types::{
     AliasIndex, BankSpec, ClusterFile, ClusterSpec, NodeSpec, OperatorSet, PublicKey,
     RetentionRule, SecretKey,
@@ -14,17 +14,27 @@ use dimora_types::{
 use crate::duration::parse_retention_period;
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
 use crate::retention::RetentionOptions;
-use crate::table::{TableFile, parse_cell, parse_required_cell};
+use crate::table::{TableFile, TableOptions, parse_cell, parse_required_cell};
 
-const NODE_COLUMNS: &[&str] = &["public_key", "address", "region"];
-const BANK_COLUMNS: &[&str] = &[
-    "name",
-    "public_key",
-    "bic",
-    "member_id",
-    "balances",
-    "credit_limits",
-];
+const NODE_LAYOUT: TableLayout = TableLayout {
+    columns: &["public_key", "address", "region"],
+    bank_column: "",
+    amount_columns: &[],
+    text_columns: &["region"],
+};
+const BANK_LAYOUT: TableLayout = TableLayout {
+    columns: &[
+        "name",
+        "public_key",
+        "bic",
+        "member_id",
+        "balances",
+        "credit_limits",
+    ],
+    bank_column: "name",
+    amount_columns: &["balances", "credit_limits"],
+    text_columns: &[],
+};
 
 pub const INIT_EXAMPLE: &str = "\
 Example:
@@ -63,6 +73,8 @@ pub struct InitOptions {
     id_window: Duration,
     #[command(flatten)]
     retention: RetentionOptions,
+    #[command(flatten)]
+    table: TableOptions,
     /// The cluster file to create
     #[arg(
         long,
@@ -76,10 +88,10 @@ pub struct InitOptions {
 
 impl InitOptions {
     pub fn create_cluster_file(self) -> Result<ClusterFile> {
-        let nodes = read_rows(&self.nodes, NODE_COLUMNS, convert_node_row)?;
+        let nodes = read_rows(&self.nodes, &NODE_LAYOUT, &self.table, convert_node_row)?;
         let banks = self
             .banks
-            .map(|path| read_rows(&path, BANK_COLUMNS, convert_bank_row));
+            .map(|path| read_rows(&path, &BANK_LAYOUT, &self.table, convert_bank_row));
         let banks = banks.transpose()?.unwrap_or_default();
         let keys = self
             .operators
@@ -110,7 +122,8 @@ impl InitOptions {
 
 fn read_rows<T>(
     path: &Path,
-    columns: &'static [&'static str],
+    layout: &TableLayout,
+    options: &TableOptions,
     convert: fn(&TableRow, &TableFile) -> Result<T>,
 ) -> Result<Vec<T>> {
     let directory = get_parent_directory(path);
@@ -119,7 +132,7 @@ fn read_rows<T>(
         cell.parse::<PublicKey>().is_ok()
             || (directory.join(cell).is_file() && read_public_key(cell, directory).is_ok())
     };
-    let table = TableFile::read(path, columns, is_key)?;
+    let table = TableFile::read(path, layout, options, is_key)?;
     table.convert_rows(|row| convert(row, &table))
 }
 

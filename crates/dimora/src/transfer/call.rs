@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use dimora_client::{Client, ClientError, OutcomeWatch, Verified};
-use dimora_gateway::report::{describe_missing_payment, describe_status};
+use dimora_gateway::report::{
+    INVALID_TRANSACTION, describe_missing_payment, describe_status, is_invalid_transaction,
+};
 use dimora_gateway::two_phase::OutcomeWait;
 use dimora_types::{
     BankId, Currency, Height, Money, Operation, Query, ReasonCode, ReceiptFile, TransferId,
@@ -134,7 +136,12 @@ impl Call {
             TransferResult::new(not_found, answer.as_ref().map_or(0, Verified::height));
         if let Some(record) = answer.as_ref().ok().and_then(|answer| answer.value) {
             let (amount, currency) = (record.details.amount, record.details.currency);
-            self.describe(key.payer, record.details.payee, Money { amount, currency });
+            if is_invalid_transaction(&record) {
+                self.report.reason = Some(INVALID_TRANSACTION.reason);
+                self.report.message = Some(INVALID_TRANSACTION.message.into());
+            } else {
+                self.describe(key.payer, record.details.payee, Money { amount, currency });
+            }
             self.report.iso_reason = record.extension.payee_reason;
             self.report.returned_amount = record.extension.returned.map(|it| it.format(currency));
             result = TransferResult::new(record.status, record.height);
@@ -188,7 +195,7 @@ impl Call {
             is_duplicate,
             ..
         } = get_result(&verified.value);
-        (report.status, report.reason) = (status.as_str(), status.reason());
+        (report.status, report.reason) = (status.as_str(), report.reason.or(status.reason()));
         (report.height, report.is_duplicate) = (Some(height), is_duplicate);
         let description = describe_status(status).map(|(_, message)| message);
         report.message = report.message.or(description);

@@ -16,6 +16,11 @@ pub fn print_instructions(file: PaymentFile, output: Output) -> CommandResult {
             print_line(notice)?;
         }
     }
+    if let Some(error) = file.get_new_id_error() {
+        print_diagnostic(format_args!(
+            "warning: an import refuses this unless it is a repeat: {error}"
+        ));
+    }
     for (instruction, number) in file.into_instructions()?.zip(1..) {
         let Instruction {
             id,

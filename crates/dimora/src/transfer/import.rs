@@ -61,6 +61,9 @@ pub struct Command {
     /// Pay transfers that are dated before the id window. Any that was paid under that date is paid again
     #[arg(long)]
     allow_old_file: bool,
+    /// Pay new CSV ids that a spreadsheet would convert, such as dates. A converted copy may pay again
+    #[arg(long)]
+    allow_ambiguous_ids: bool,
     #[command(flatten)]
     client: DryRunClientOptions,
 }
@@ -85,6 +88,7 @@ impl Command {
             ignored_columns: self.ignore_column.clone(),
             created_at: self.created_at,
             allow_old_file: self.allow_old_file,
+            allow_ambiguous_ids: self.allow_ambiguous_ids,
             open_day,
         };
         let progress = start_progress(

@@ -87,6 +87,7 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
         "{} is the payer, and cannot pay itself",
         options.to
     );
+    written_id.check_new(&call.client).await?.context("--id")?;
     call.describe(call.bank, payee, Money { amount, currency });
 
     let now = read_wall_clock();
@@ -168,9 +169,6 @@ pub async fn send_transfer(options: SendOptions, output: Output) -> CommandResul
 
 fn read_details(path: &Path) -> Result<String> {
     let text = read_text_file(path, "details file")?;
-    let parse_details = || {
-        let details: CustomerDetails = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-        anyhow::Ok(details.to_checked_json()?)
-    };
-    parse_details().with_context(|| format!("invalid details in {}", path.display()))
+    CustomerDetails::check_json(text.trim_start_matches('\u{feff}'))
+        .with_context(|| format!("invalid details in {}", path.display()))
 }

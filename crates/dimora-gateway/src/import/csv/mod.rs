@@ -7,6 +7,7 @@
 mod decode;
 mod parse;
 mod table;
+mod table_header;
 mod table_row;
 pub(super) mod validate;
 
@@ -15,7 +16,8 @@ use std::io::BufRead;
 
 use self::decode::rows::RowReader;
 pub use self::parse::header::{Header, find_header};
-pub use self::table::read_table;
+pub use self::table::{Table, read_table};
+pub use self::table_header::TableLayout;
 pub use self::table_row::TableRow;
 use self::validate::Validator;
 use super::agent_check::AgentCheck;

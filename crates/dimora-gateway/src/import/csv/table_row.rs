@@ -3,15 +3,18 @@
 use dimora_types::{Amount, Currency, Label, Money, MoneyError};
 
 use super::decode::cell_forms::{can_be_whole, is_currency, is_number};
-use super::decode::header_search::{is_header, is_same_name};
+use super::decode::header_search::is_header;
 use super::decode::rows::Row;
 use super::parse::amount::parse_amount;
-use super::validate::row_labels::check_comment;
+use super::table_header::{AMOUNT, CURRENCY, TableColumn, TableHeader, TableLayout};
+use super::validate::row_labels::{check_comment, is_total_label};
 use crate::import::error::{Problem, name_field};
 use crate::import::instruction::check_formula_wrapper;
-use crate::import::number::NumberError;
+use crate::import::number::DecimalSeparator;
+use crate::import::options::ImportOptions;
 use crate::import::text_id::parse_text_id;
 use crate::import::units::split_unit;
+use crate::import::words::is_digits;
 
 const LIST_SEPARATOR: char = ';';
 
@@ -21,6 +24,9 @@ pub struct TableRow {
     /// As a spreadsheet shows it, from 1.
     pub number: u64,
     delimiter: u8,
+    decimal_separator: Option<DecimalSeparator>,
+    /// From the name of the amount's column.
+    amount_currency: Option<Currency>,
     cells: Vec<TableCell>,
 }
 
@@ -52,8 +58,17 @@ impl TableRow {
         name_field(column, self.get_cell(column).map(parse).transpose())
     }
 
-    /// Parses a list such as `1,250.00 EUR;5 USD`.
+    /// Returns the text of each of [`Self::parse_amounts`].
+    pub(super) fn list_amount_texts(&self, column: &str) -> impl Iterator<Item = &str> {
+        let list = self.get_cell(column).unwrap_or_default();
+        list.split(LIST_SEPARATOR).map(str::trim)
+    }
+
+    /// Parses a list such as `1,250.00 EUR;5 USD`, or the one amount of the column `amount`.
     pub fn parse_amounts(&self, column: &str) -> Result<Vec<Money>, Problem> {
+        if column == AMOUNT {
+            return self.parse_money().map(Vec::from_iter);
+        }
         let Some(cell) = self.find_cell(column) else {
             return Ok(Vec::new());
         };
@@ -88,15 +103,11 @@ impl TableRow {
         Ok(())
     }
 
-    /// Parses an amount, which may be zero. Its currency stands beside it, or in `currency_column`.
-    pub fn parse_money(
-        &self,
-        column: &str,
-        currency_column: &str,
-    ) -> Result<Option<Money>, Problem> {
+    /// Parses the column `amount`, which may be zero.
+    pub fn parse_money(&self) -> Result<Option<Money>, Problem> {
         let Some(TableCell {
             text, continuation, ..
-        }) = self.find_cell(column)
+        }) = self.find_cell(AMOUNT)
         else {
             return Ok(None);
         };
@@ -108,10 +119,14 @@ impl TableRow {
             return Err(Problem::ShiftedAmount { amount, next });
         }
         let unit = Some(split_unit(text).1).filter(|unit| is_currency(unit));
-        let code = self.get_cell(currency_column).or(unit);
-        let currency = code.map_or(Err(Problem::Missing), |code| Ok(code.parse()?));
-        let currency = name_field(currency_column, currency)?;
-        name_field(column, self.parse_number(text, currency)).map(Some)
+        let code = self.get_cell(CURRENCY).or(unit);
+        let default = self.amount_currency.ok_or(Problem::Missing);
+        let currency = name_field(CURRENCY, code.map_or(default, |code| Ok(code.parse()?)))?;
+        if let Some(other) = self.amount_currency.filter(|it| *it != currency) {
+            let unit = other.to_string();
+            return name_field(AMOUNT, Err(Problem::OtherCurrency { unit, currency }));
+        }
+        name_field(AMOUNT, self.parse_number(text, currency)).map(Some)
     }
 
     fn parse_list(&self, list: &str) -> Result<Vec<Money>, Problem> {
@@ -128,17 +143,8 @@ impl TableRow {
 
     /// Parses `text` as the amount of a payment file, except that it may be zero.
     fn parse_number(&self, text: &str, currency: Currency) -> Result<Money, Problem> {
-        let amount = match parse_amount(text, currency, self.delimiter, None) {
+        let amount = match parse_amount(text, currency, self.delimiter, self.decimal_separator) {
             Err(Problem::Money(MoneyError::Zero)) => Amount::ZERO,
-            // The usual message names an option that only an import has.
-            Err(Problem::Number {
-                text,
-                cause: NumberError::Ambiguous,
-            }) => {
-                let cause = "is ambiguous: its separator may group digits or start the decimals; \
-                    remove it, or append a zero to the decimals";
-                return Err(Problem::AlteredText { text, cause });
-            }
             result => result?,
         };
         Ok(Money { amount, currency })
@@ -155,35 +161,36 @@ fn starts_with_money(list: &str) -> bool {
     is_currency(split_unit(text).1) && is_number(text) && !text.chars().all(char::is_alphanumeric)
 }
 
-/// `names` is the header, and `columns` has the permitted names.
 pub(super) fn parse_row(
     row: &Row<'_>,
-    delimiter: u8,
-    names: &[String],
-    columns: &'static [&'static str],
+    header: &TableHeader,
+    layout: &TableLayout,
+    options: &ImportOptions,
 ) -> Result<TableRow, Problem> {
-    row.check_quotes()?;
     check_comment(row)?;
-    if is_header(row, columns) {
+    if is_header(row, layout.columns) {
         return Err(Problem::SecondHeader);
     }
+    // Every other row starts with an action, or has a key.
+    if is_total_label(row.get_cell(0)) && row.get_cell(1).is_empty() {
+        return Err(Problem::TotalsRow);
+    }
     let mut cells = Vec::new();
-    for (index, text) in row.iter_cells().enumerate() {
-        // A row that is longer than the header has an unquoted delimiter, which shifts its cells.
-        if text.is_empty() && index < names.len() {
-            continue;
-        }
-        let Some(name) = names.get(index).filter(|name| !name.is_empty()) else {
-            return Err(Problem::ExtraCell {
-                number: index + 1,
-                text: text.to_owned(),
-            });
+    for (index, text) in row.iter_cells().enumerate().filter(|it| !it.1.is_empty()) {
+        let column = match header.columns.get(index) {
+            Some((_, TableColumn::Read(column))) => column,
+            Some((_, TableColumn::Note | TableColumn::Ignored)) => continue,
+            Some((name, _)) if !name.is_empty() => {
+                let (name, expected) = (name.clone(), layout.columns);
+                return Err(Problem::UnexpectedColumn { name, expected });
+            }
+            // The row numbers that a program writes before its columns.
+            Some(_) if index == 0 && is_digits(text) => continue,
+            _ => {
+                let (number, text) = (index + 1, text.to_owned());
+                return Err(Problem::ExtraCell { number, text });
+            }
         };
-        let column = columns.iter().find(|column| is_same_name(name, column));
-        let column = column.ok_or_else(|| Problem::UnexpectedColumn {
-            name: name.clone(),
-            expected: columns,
-        })?;
         name_field(column, check_formula_wrapper(text))?;
         let can_continue = !row.is_quoted(index) && !row.is_quoted(index + 1);
         cells.push(TableCell {
@@ -194,7 +201,9 @@ pub(super) fn parse_row(
     }
     Ok(TableRow {
         number: row.number,
-        delimiter,
+        delimiter: header.delimiter,
+        decimal_separator: options.decimal_separator,
+        amount_currency: header.amount_currency,
         cells,
     })
 }

@@ -13,6 +13,7 @@ use super::statuses::{find_answer_contradiction, find_decision_contradiction, re
 use crate::import::dates::{DateKind, Present, TimeRange};
 use crate::import::error::{ImportError, Problem, name_field};
 use crate::import::instruction::OriginalIds;
+use crate::import::new_ids::check_placeholder;
 use crate::import::stated_original::StatedOriginal;
 use crate::import::text_id::check_identifier;
 use crate::import::transaction::{
@@ -148,7 +149,7 @@ impl<'a> ExceptionMessage<'a> {
                 ..StatedOriginal::default()
             };
         }
-        let contradiction = match self.kind {
+        let mut problem = match self.kind {
             ExceptionKind::Decision => find_decision_contradiction(&fields, group),
             ExceptionKind::RecallAnswer => find_answer_contradiction(&fields, group, &self.status),
             _ => None,
@@ -166,6 +167,7 @@ impl<'a> ExceptionMessage<'a> {
             // Its status must not read as that of the original, so it repeats the own identifiers.
             _ => {
                 let own_ids = self.list_own_ids(&fields)?;
+                problem = problem.or(self.check_own_id(&own_ids).err());
                 if self.kind == ExceptionKind::Recall {
                     (fields.details).add_element(
                         "OrgnlMsgNmId",
@@ -186,7 +188,7 @@ impl<'a> ExceptionMessage<'a> {
             checks,
             reported_ids,
             stated,
-            contradiction,
+            problem,
             created_by: created_at.ok().flatten().map(TimeRange::get_latest_instant),
             action,
         })
@@ -223,6 +225,14 @@ impl<'a> ExceptionMessage<'a> {
             }
         }
         Ok(own_ids)
+    }
+
+    /// A second return of one amount under a placeholder would read as a repeat of the first.
+    fn check_own_id(&self, own_ids: &OriginalIds) -> Result<(), Problem> {
+        match own_ids.list_identifiers()[0] {
+            "" => name_field("MsgId", check_placeholder(&own_ids.message_id)),
+            id => name_field(self.kind.get_element_names().0, check_placeholder(id)),
+        }
     }
 
     fn get_message_id(&self) -> &str {

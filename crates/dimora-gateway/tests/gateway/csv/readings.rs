@@ -148,7 +148,6 @@ fn assert_refused_or_paid_as_intended(header: &str, intact_row: &str, damaged_ro
 }
 
 #[test]
-#[should_panic(expected = "a damaged row is paid as written")]
 fn unquoted_number_before_an_omitted_last_cell_is_not_paid_as_the_amount() {
     assert_refused_or_paid_as_intended(
         "id,payee,reference,amount,invoice no",
@@ -158,11 +157,17 @@ fn unquoted_number_before_an_omitted_last_cell_is_not_paid_as_the_amount() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged row is paid as written")]
-fn amount_that_is_joined_to_the_id_of_the_next_row_is_not_paid() {
-    assert_refused_or_paid_as_intended(
-        "id,payee,amount,reference,cost centre",
-        "1,b,10.5\n2,c,20",
-        "1,b,10.52,c,20",
-    );
+fn quotes_or_a_control_total_decide_between_two_readings() {
+    let import = |title: &str, row: &str| {
+        import_in_euros(&format!(
+            "{title}\nid,payee,reference,amount,invoice no\n{row}\n"
+        ))
+    };
+    let row = "A,b,Fee for 1,250.00,96013";
+    import("Total: 250.00", row).unwrap();
+    import("", "A,b,\"Fee for 1\",250.00,96013").unwrap();
+    import("", "A,b,Fee for 2027,250.00,96013").unwrap();
+    for title in ["", "Total: 96013.00", "Number of payments: 1"] {
+        import(title, row).expect_err(title);
+    }
 }

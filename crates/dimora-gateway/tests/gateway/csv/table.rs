@@ -1,4 +1,8 @@
-use dimora_gateway::import::{TableRow, read_table};
+use dimora_gateway::import::{
+    ImportError, ImportOptions, Instruction, TableLayout, TableRow, normalize_reference, read_table,
+};
+
+use crate::support::import_with_options;
 
 const COLUMNS: &[&str] = &[
     "name",
@@ -13,9 +17,19 @@ fn is_key(cell: &str) -> bool {
     cell.starts_with('k')
 }
 
+fn read_rows(input: &str) -> Result<Vec<TableRow>, ImportError> {
+    let layout = TableLayout {
+        columns: COLUMNS,
+        bank_column: "name",
+        amount_columns: &["balances", "credit_limits"],
+        text_columns: &[],
+    };
+    Ok(read_table(input.as_bytes(), &layout, &ImportOptions::default(), is_key)?.rows)
+}
+
 /// Returns the member id, the balances and the credit limits of each row.
 fn read_banks(input: &str) -> anyhow::Result<Vec<String>> {
-    let rows = read_table(input.as_bytes(), COLUMNS, is_key)?;
+    let rows = read_rows(input)?;
     let format_row = |row: &TableRow| {
         let mut cells = Vec::from_iter(row.parse_identifier("member_id")?.map(|it| it.to_string()));
         for column in ["balances", "credit_limits"] {
@@ -33,7 +47,7 @@ fn read_banks(input: &str) -> anyhow::Result<Vec<String>> {
 #[test]
 fn table_is_read_as_a_spreadsheet_saves_it() {
     let input = "\u{feff}Members\r\n\r\nPublic Key;NAME;bic\r\nk1; \"A; B\" ;\r\n;;\r\n";
-    let rows = read_table(input.as_bytes(), COLUMNS, is_key).unwrap();
+    let rows = read_rows(input).unwrap();
     let cells = ["name", "public_key", "bic"].map(|column| rows[0].get_cell(column));
     assert_eq!(cells, [Some("A; B"), Some("k1"), None]);
     assert_eq!((rows.len(), rows[0].number), (1, 4));
@@ -47,14 +61,14 @@ fn table_with_a_value_that_would_be_dropped_is_refused() {
         ("A,k\nname,public_key\nB,k\n", "is above it"),
         ("name,public_key\nA,\"k\nB,k\n", "does not close"),
     ] {
-        let error = read_table(input.as_bytes(), COLUMNS, is_key).unwrap_err();
+        let error = read_rows(input).unwrap_err();
         assert!(error.to_string().contains(cause), "{error}");
     }
 }
 
 #[test]
 fn text_wrapper_of_a_spreadsheet_does_not_become_a_value() {
-    let error = read_table(&b"name,public_key\n=\"0042\",k\n"[..], COLUMNS, is_key).unwrap_err();
+    let error = read_rows("name,public_key\n=\"0042\",k\n").unwrap_err();
     assert!(error.to_string().contains("formula"), "{error}");
 }
 
@@ -95,7 +109,7 @@ fn damaged_row_is_refused() {
         ),
         (
             format!("{header}\nN,k1,,,1.000 KWD,\n").replace(',', ";"),
-            "append a zero to the decimals",
+            "set --decimal-separator",
         ),
         (
             "name,public_key,balances,member_id\nN,k1,EUR 1,250\n".to_owned(),
@@ -128,4 +142,126 @@ fn row_with_one_reading_is_accepted() {
             "balances 9.00 EUR|credit_limits 5.00 USD"
         ]
     );
+}
+
+#[test]
+fn founding_table_is_compared_with_its_titles_and_its_end() {
+    let rows =
+        "name,public_key,balances,member_id\nN,k1,900.00 EUR;5.00 USD,101\nS,k2,100.00 EUR,102";
+    read_banks(&format!("Total: 1000.00 EUR\n{rows}\n")).unwrap();
+    for (input, cause) in [
+        (format!("Total: 1500.00 EUR\n{rows}\n"), "states a total"),
+        (format!("Count: 3\n{rows}\n"), "states a total"),
+        (format!("Currency: GBP\n{rows}\n"), "another currency"),
+        (rows.to_owned(), "may be truncated"),
+        (
+            format!("{rows}\n")
+                .replace('N', "\"")
+                .replace("\nS", "\n\""),
+            "another row",
+        ),
+    ] {
+        let error = read_banks(&input).expect_err(&input);
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+}
+
+/// A batch of fundings, or the same rows as payments. Returns each bank, amount and reference.
+fn read_fundings(input: &str, is_payment_file: bool) -> Option<Vec<String>> {
+    if is_payment_file {
+        let input = input.replace("action", "id").replace("bank,", "payee,");
+        let input = (input.split("fund").enumerate()).map(|(index, part)| {
+            if index == 0 {
+                part.to_owned()
+            } else {
+                format!("T{index}{part}")
+            }
+        });
+        let rows = import_with_options(String::from_iter(input), &ImportOptions::default()).ok()?;
+        let format_row =
+            |it: &Instruction| format!("{} {} {}", it.payee, it.amount.0, it.reference);
+        return Some(rows.iter().map(format_row).collect());
+    }
+    let layout = TableLayout {
+        columns: &["action", "bank", "amount", "currency", "reference"],
+        bank_column: "bank",
+        amount_columns: &["amount"],
+        text_columns: &["reference"],
+    };
+    let table = read_table(input.as_bytes(), &layout, &ImportOptions::default(), |it| {
+        it == "fund"
+    });
+    let format_row = |row: &TableRow| {
+        row.get_cell("action").filter(|it| *it == "fund")?;
+        let reference = normalize_reference(row.get_cell("reference").unwrap_or_default()).ok()?;
+        Some(format!(
+            "{} {} {reference}",
+            row.get_cell("bank")?,
+            row.parse_money().ok()??.amount.0
+        ))
+    };
+    table.ok()?.rows.iter().map(format_row).collect()
+}
+
+#[test]
+fn batch_is_never_read_where_a_payment_file_is_refused_for_the_same_damage() {
+    for (header, rows) in [
+        (
+            "action,bank,amount,currency,reference",
+            "fund,north,10.00,EUR,Rent\nfund,south,9000.00,EUR,Loan\n",
+        ),
+        (
+            "action,bank,reference,amount,currency",
+            "fund,north,Rent,10.00,EUR\nfund,south,Loan,9000.00,EUR\n",
+        ),
+        (
+            "action,bank,currency,amount",
+            "fund,north,EUR,10.00\nfund,south,EUR,9000.00\n",
+        ),
+        (
+            "currency,action,amount,bank,note",
+            "EUR,fund,10.00,north,Rent\nEUR,fund,9000.00,south,Loan\n",
+        ),
+    ] {
+        let intact = format!("{header}\n{rows}");
+        let expected = read_fundings(&intact, true);
+        assert!(
+            expected.is_some() && read_fundings(&intact, false) == expected,
+            "{intact}"
+        );
+        let titles = [
+            "Total: 9011.00",
+            "Number of payments: 3",
+            "Amounts in USD",
+            "DRAFT - do not execute",
+            "Value date 2099-01-01",
+        ];
+        let mut inputs = Vec::from(titles.map(|title| format!("{title}\n{intact}")));
+        inputs.push(intact.replace("Rent", "\"").replace("Loan", "\""));
+        inputs.push(
+            intact
+                .replace("Loan", "cancelled")
+                .replace("9000.00", "9.00E+03"),
+        );
+        for end in header.len() + 2..intact.len() {
+            inputs
+                .extend(["", "Total: 9010.00\n"].map(|title| format!("{title}{}", &intact[..end])));
+        }
+        for (start, _) in intact
+            .match_indices([',', '\n'])
+            .filter(|it| it.0 >= header.len())
+        {
+            for (end, _) in intact.match_indices([',', '\n']).filter(|it| it.0 > start) {
+                let (before, inside) = (&intact[..=start], &intact[start + 1..end]);
+                inputs.push(format!("{before}\"{inside}\"{}", &intact[end..]));
+            }
+        }
+        for input in inputs {
+            let batch = read_fundings(&input, false);
+            assert!(
+                batch.is_none() || batch == read_fundings(&input, true),
+                "{input}"
+            );
+        }
+    }
 }

@@ -127,6 +127,32 @@ fn each_form_of_a_file_gives_the_same_actions() {
         .expect_error(2, "may have split");
     create("action,bank\nsuspend-debits,bank-1\nresume-bank,bank-1\n")
         .expect_error(2, "would execute before");
+    for content in [
+        "Total: 1250.50\n#,action,bank,Amount (EUR),Notes,\n1,fund,bank-1,1250.50,\"two\nlines\",\n2,set-credit-limit,bank-2,0,,\n",
+        "action;bank;amount;Währung\nfund;bank-1;1250,50;EUR;\nset-credit-limit;bank-2;0;EUR;\n",
+    ] {
+        assert_eq!(
+            create(content).expect_json(0)["review"]["actions"],
+            expected,
+            "{content}"
+        );
+    }
+    let key = dimora_types::SecretKey::generate().public_key();
+    create(&format!(
+        "action,bank,public_key,member_id,amount\nfund,2,,,5 EUR\nregister-bank,New,{key},002,\n"
+    ))
+    .expect_error(2, "may be \"002\"");
+    let content = b"action;bank;amount;reference;Desk\nfund;bank-1;1,250 EUR;Liquidit\xe4t;7\n";
+    std::fs::write(fixture.get_path("excel.csv"), content).unwrap();
+    let options = "--encoding windows-1252 --decimal-separator point --ignore-column desk";
+    let run = fixture.run(&format!(
+        "admin create {CLUSTER} --sequence 51 -o 51.json batch excel.csv {options}"
+    ));
+    let review = run.expect_code(0).stdout;
+    assert!(
+        review.contains("1250.00 EUR") && review.contains("Liquidität"),
+        "{review}"
+    );
     create("action,bank\n").expect_error(2, "has 0 actions");
 }
 

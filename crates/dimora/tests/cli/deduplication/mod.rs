@@ -2,6 +2,7 @@
 
 mod earlier_rule_versions;
 mod identity;
+mod new_ids;
 pub mod repeats;
 mod reused_ids;
 pub mod similar_ids;

@@ -17,7 +17,10 @@ pub fn build_file(rows: &[(&str, u32)]) -> String {
 
 pub fn import_rows(fixture: &Fixture, rows: &[(&str, u32)]) -> Run {
     fixture.write_file("rows.csv", &build_file(rows));
-    fixture.run_as_bank(1, "transfer import rows.csv --timeout 60s")
+    fixture.run_as_bank(
+        1,
+        "transfer import rows.csv --timeout 60s --allow-ambiguous-ids",
+    )
 }
 
 /// Returns each transfer's reason, or its status if it has none.
@@ -117,7 +120,7 @@ fn spellings_in_one_file_or_bulk_request_are_distinct_payments() {
     import_rows(&fixture, &[("5.90", 1)]).expect_code(0);
     let file = build_file(&[("5.90", 1)]) + "5.9,DIMOZZ02,1.00,EUR\n";
     fixture.write_file("resumed.csv", &file);
-    (fixture.run_as_bank(1, "transfer import resumed.csv")).expect_code(0);
+    (fixture.run_as_bank(1, "transfer import resumed.csv --allow-ambiguous-ids")).expect_code(0);
     import_rows(&fixture, &[("INV-1", 10), ("2027-01-05", 10)]).expect_code(0);
     let bulk = json!({ "transfers": (["08", "8", "008"].map(build_body)) });
     let report = Gateway::start(&fixture, 1).post_json("/v1/bulk-transfers", &bulk, 200);

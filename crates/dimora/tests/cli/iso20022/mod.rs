@@ -1,5 +1,6 @@
 //! ISO 20022 messages between the gateways of two banks.
 
+mod bulks;
 mod business_days;
 mod elements;
 pub mod fixture;

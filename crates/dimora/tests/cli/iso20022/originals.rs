@@ -226,3 +226,36 @@ fn payment_that_reuses_an_id_never_confirms_the_expired_one() {
         }
     }
 }
+
+#[test]
+fn status_of_a_forwarded_or_invalid_payment_is_its_own() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    assert_eq!(
+        payer.send_transaction(&build_pacs008(&build_payment(1, PAYEE, ""))),
+        "ACSC"
+    );
+    let (delivered, _) = payee.watch_messages("").next().unwrap();
+    let forwarded = build_pacs008(&build_payment(1, "DIMOZZ03", ""))
+        .replace(">M1<", &format!(">{}<", delivered.get_text("MsgId")));
+    assert_eq!(payee.send_transaction(&forwarded), "RJCT FF01");
+    let original = build_original_group(&delivered) + &build_agent("InstdAgt", "DIMOZZ03");
+    payee.expect_refusal(&build_status_request(&original), "InstdAgt");
+    let own_payment = format_uetr(1) + &quote_amount("EUR", "10");
+    assert_eq!(
+        payee.send_transaction(&build_status_request(&own_payment)),
+        "RJCT FF01"
+    );
+    let lookup = payee.get_json(&format!("/v1/transfers/{}", format_id(1)), 200);
+    assert_eq!(
+        (&lookup["reason"], &lookup["amount"]),
+        (&json!("invalid_transaction"), &json!(null))
+    );
+    let shown = fixture
+        .run_as_bank(2, &format!("transfer show {}", format_id(1)))
+        .expect_json(1);
+    assert_eq!(
+        (&shown["reason"], &shown["amount"]),
+        (&json!("invalid_transaction"), &json!(null))
+    );
+}

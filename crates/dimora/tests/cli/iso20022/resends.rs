@@ -103,11 +103,21 @@ fn two_phase_transfer_from_before_rule_version_4_is_booked_once() {
 }
 
 #[test]
-fn nested_array_is_refused_in_details() {
+fn nested_array_and_a_huge_tree_are_refused_as_details() {
     let fixture = Fixture::start_cluster(4);
     let payer = Gateway::start(&fixture, 1);
     let details = json!({"Dbtr": [[{"FinInstnId": {"BICFI": PAYER}}]]});
     let body =
         json!({"id": "A", "payee": "bank-2", "amount": "1", "currency": "EUR", "details": details});
     payer.post_json("/v1/transfers", &body, 400);
+    let mut body = body;
+    body["details"] = json!({"Unknown": vec![json!({"a": "b"}); 100_000]});
+    let refusal = payer.post_json("/v1/transfers", &body, 400);
+    assert!(
+        refusal["message"]
+            .as_str()
+            .unwrap()
+            .contains("the limit is 4096"),
+        "{refusal}"
+    );
 }

@@ -4,14 +4,14 @@ mod cells;
 mod enclosed_rows;
 mod readings;
 mod repairs;
-mod rounding;
+pub mod rounding;
 pub mod row_labels;
 mod row_widths;
-mod separators;
+pub mod separators;
 mod split_amount;
 pub mod stop_phrases;
 pub mod title;
-mod truncation;
+pub mod truncation;
 
 use self::cells::read_other_cells;
 use self::enclosed_rows::check_enclosed_rows;
@@ -83,7 +83,14 @@ impl<'a> Validator<'a> {
         let currency = instruction.currency;
         self.widths.check_short_row(row, header, currency)?;
         let has_mixed_cell_counts = self.widths.has_mixed_cell_counts();
-        checks.extend((self.readings).check_row(row, header, currency, has_mixed_cell_counts)?);
+        let has_control_sum = self.titles.has_control_sum(currency);
+        checks.extend((self.readings).check_row(
+            row,
+            header,
+            currency,
+            has_mixed_cell_counts,
+            has_control_sum,
+        )?);
         let amount = row.get_cell(header.amount);
         self.separators.check_amount(amount, currency, row.number)?;
         self.rounding.add_amount(amount, currency, row.number);

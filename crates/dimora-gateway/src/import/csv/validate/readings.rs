@@ -27,17 +27,23 @@ pub struct ReadingChecker {
 
 impl ReadingChecker {
     /// Returns the checks that the other readings pay no member. `row` must have been parsed as a
-    /// payment in `currency`.
+    /// payment in `currency`. `has_control_sum` says that the file is refused if its amount is wrong.
     pub fn check_row(
         &mut self,
         row: &Row<'_>,
         header: &Header,
         currency: Currency,
         has_mixed_cell_counts: bool,
+        has_control_sum: bool,
     ) -> Result<Vec<AgentCheck>, ImportError> {
         let parsed = ParsedRow::new(row, header, currency);
         let mut checks = Vec::new();
-        for reading in parsed.list_readings() {
+        let is_decided = |reading: &Reading<'_>| {
+            let changes_sum = matches!(reading.repair, Repair::SplitRow)
+                || reading.transfer.amount != parsed.written.amount;
+            has_control_sum && changes_sum
+        };
+        for reading in parsed.list_readings().filter(|it| !is_decided(it)) {
             let payee = reading.transfer.payee;
             let build_error = || describe_readings(row, header, parsed.written, &reading);
             let is_deferred = reading.is_weak && !has_mixed_cell_counts;

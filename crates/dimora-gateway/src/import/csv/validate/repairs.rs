@@ -133,13 +133,16 @@ impl<'a> ParsedRow<'a> {
         let ends_grouped_number = header.delimiter == b','
             && split_digits(self.written.amount).0.len() == 3
             && (row.get_cell(header.amount - 1)).ends_with(|it: char| it.is_ascii_digit());
+        let leading_digit_count = (row.get_cell(header.amount - 1).bytes().rev())
+            .take_while(u8::is_ascii_digit)
+            .count();
         // The caller has ignored a column such as a tax, which ordinarily holds an amount.
         let other_column = header.columns.get(header.amount + shift);
         let is_ordinary = other_column.is_some_and(|it| it.kind == ColumnKind::Ignored);
         written == Decimals::None
             || other > written
             || (other == written && !is_ordinary)
-            || (other != Decimals::None && ends_grouped_number)
+            || (ends_grouped_number && (other != Decimals::None || leading_digit_count <= 3))
     }
 
     /// The cell at `start` has the end of a first row and the start of a second. Returns the texts

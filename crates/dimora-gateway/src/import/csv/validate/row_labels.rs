@@ -79,7 +79,7 @@ pub fn has_total_label(row: &Row<'_>, header: &Header) -> bool {
     )
 }
 
-fn is_total_label(text: &str) -> bool {
+pub fn is_total_label(text: &str) -> bool {
     // Most ids have a digit, and no label does.
     if text.bytes().any(|byte| byte.is_ascii_digit()) {
         return false;

@@ -58,7 +58,7 @@ impl TruncationDetector {
 
     /// Returns true if no longer amount starts with `cell`: it ends in a unit, a dash or in all decimals
     /// of `currency`.
-    fn record_amount(&mut self, cell: &str, currency: Currency, delimiter: u8) -> bool {
+    pub fn record_amount(&mut self, cell: &str, currency: Currency, delimiter: u8) -> bool {
         let (number, unit) = split_unit(cell);
         let decimals = find_decimal_separator(number, currency);
         let known_separator = (self.stated_decimal_separator).or(self.previous_decimal_separator);

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dimora_types::{Currency, Label};
+use dimora_types::{Currency, Money};
 
 use super::numbers::{StatedTotal, TotalKind};
 use super::total_labels::LabelKind;
 use crate::import::error::{ImportError, Location, Problem};
-use crate::import::instruction::Instruction;
 use crate::import::number::{SUM_UNITS_PER_ONE, convert_to_sum_units, format_sum};
 use crate::import::units::{is_currency_name, is_currency_unit, is_word_like_unit};
 
@@ -18,7 +17,7 @@ pub struct ControlTotals {
     stated_totals: Vec<(u64, StatedTotal)>,
     count: u128,
     sums: BTreeMap<Currency, u128>,
-    payee_sums: BTreeMap<(Currency, Label), u128>,
+    payee_sums: BTreeMap<(Currency, String), u128>,
 }
 
 impl ControlTotals {
@@ -26,16 +25,30 @@ impl ControlTotals {
         self.stated_totals.push((row_number, total));
     }
 
-    pub fn add_transfer(&mut self, instruction: &Instruction) {
+    pub fn add_row(&mut self, payee: &str, amounts: &[Money]) {
         if self.stated_totals.is_empty() {
             return;
         }
-        let currency = instruction.currency;
-        let amount = convert_to_sum_units(instruction.amount, currency);
         self.count += SUM_UNITS_PER_ONE;
-        *self.sums.entry(currency).or_default() += amount;
-        let payee = instruction.payee.clone();
-        *self.payee_sums.entry((currency, payee)).or_default() += amount;
+        for &Money { amount, currency } in amounts {
+            let amount = convert_to_sum_units(amount, currency);
+            *self.sums.entry(currency).or_default() += amount;
+            *self.payee_sums.entry((currency, payee.into())).or_default() += amount;
+        }
+    }
+
+    /// Returns true if a title must equal a sum that covers the rows so far in `currency`.
+    pub fn has_control_sum(&self, currency: Currency) -> bool {
+        self.stated_totals.iter().any(|(_, total)| {
+            let is_sum = match total.kind {
+                TotalKind::Labelled(LabelKind::Sum) => true,
+                TotalKind::Labelled(LabelKind::CountOrSum) => {
+                    !total.unit.is_empty() || total.text.contains(['.', ','])
+                }
+                _ => false,
+            };
+            is_sum && self.list_currencies(total).any(|it| it == currency)
+        })
     }
 
     pub fn check_totals(&self) -> Result<(), ImportError> {

@@ -10,6 +10,8 @@ mod tokens;
 mod total_labels;
 mod values;
 
+use dimora_types::{Currency, Money};
+
 use self::control_totals::ControlTotals;
 use self::future_dates::has_future_date;
 use self::numbers::{StatedTotal, TitleNumbers, TotalKind};
@@ -43,6 +45,7 @@ pub struct Titles {
 }
 
 impl Titles {
+    /// Takes a title of a payment file.
     pub fn add_title(
         &mut self,
         row: &Row<'_>,
@@ -50,7 +53,46 @@ impl Titles {
         options: &ImportOptions,
         now: Present,
     ) -> Result<(), Problem> {
-        let tokens = split_tokens(row, header.delimiter);
+        // Sorting a sheet together with its header moves transfers above it.
+        let read_row = |has_total: bool| {
+            let is_transfer = parse_payment(row, header, options).is_ok()
+                || (!has_total && is_defective_transfer(row, header));
+            (is_transfer.then(|| read_total_row(row, header).ok_or(Problem::TransferAboveHeader)))
+                .transpose()
+        };
+        let names: Vec<_> = header.columns.iter().map(|it| it.name.as_str()).collect();
+        self.add_statements(row, header.delimiter, &names, options, now, read_row)
+    }
+
+    /// Takes a title of a table with the header `names`.
+    pub fn add_table_title(
+        &mut self,
+        row: &Row<'_>,
+        delimiter: u8,
+        names: &[&str],
+        options: &ImportOptions,
+    ) -> Result<(), Problem> {
+        self.add_statements(
+            row,
+            delimiter,
+            names,
+            options,
+            options.read_present(),
+            |_| Ok(None),
+        )
+    }
+
+    /// `read_row` learns whether `row` has a labelled total, and returns one that its columns give it.
+    fn add_statements(
+        &mut self,
+        row: &Row<'_>,
+        delimiter: u8,
+        names: &[&str],
+        options: &ImportOptions,
+        now: Present,
+        read_row: impl FnOnce(bool) -> Result<Option<StatedTotal>, Problem>,
+    ) -> Result<(), Problem> {
+        let tokens = split_tokens(row, delimiter);
         let recent_years = MIN_TITLE_YEAR..=convert_to_date(now.time).year() + 1;
         let mut totals = TitleNumbers {
             tokens: &tokens,
@@ -63,12 +105,7 @@ impl Titles {
         if ignored_name.is_some() {
             totals.retain(is_labelled);
         }
-        // Sorting a sheet together with its header moves transfers above it.
-        if parse_payment(row, header, options).is_ok()
-            || (!has_total && is_defective_transfer(row, header))
-        {
-            totals.push(read_total_row(row, header).ok_or(Problem::TransferAboveHeader)?);
-        }
+        totals.extend(read_row(has_total)?);
         for total in totals {
             self.totals.add_stated_total(row.number, total);
         }
@@ -82,11 +119,10 @@ impl Titles {
             return Err(Problem::InstructionInTitle(cell.to_owned()));
         }
         // The caller may have meant only the column of that name.
-        let is_column =
-            |name| (header.columns.iter()).any(|it| split_words(&it.name) == split_words(name));
+        let is_column = |name| names.iter().any(|it| split_words(it) == split_words(name));
         if ignored_name.is_none_or(is_column) {
-            check_scale(row, header.delimiter)?;
-            let title = join_cells(row, header.delimiter);
+            check_scale(row, delimiter)?;
+            let title = join_cells(row, delimiter);
             if has_future_date(&title, now) {
                 return Err(Problem::FutureDateInTitle(title));
             }
@@ -103,9 +139,20 @@ impl Titles {
         &mut self,
         instruction: &Instruction,
     ) -> Result<impl Iterator<Item = AgentCheck>, Problem> {
-        self.values.check_currency(instruction.currency)?;
-        self.totals.add_transfer(instruction);
+        let (amount, currency) = (instruction.amount, instruction.currency);
+        self.add_row(instruction.payee.as_str(), &[Money { amount, currency }])?;
         Ok(self.values.list_checks(&instruction.payee))
+    }
+
+    /// Counts a row that has `amounts` for `bank`.
+    pub fn add_row(&mut self, bank: &str, amounts: &[Money]) -> Result<(), Problem> {
+        (amounts.iter()).try_for_each(|money| self.values.check_currency(money.currency))?;
+        self.totals.add_row(bank, amounts);
+        Ok(())
+    }
+
+    pub fn has_control_sum(&self, currency: Currency) -> bool {
+        self.totals.has_control_sum(currency)
     }
 
     pub fn check_totals(&self) -> Result<(), ImportError> {
@@ -147,7 +194,7 @@ fn read_total_row(row: &Row<'_>, header: &Header) -> Option<StatedTotal> {
 }
 
 /// Refuses a title by which the amounts below it are not in major units.
-pub fn check_scale(row: &Row<'_>, delimiter: u8) -> Result<(), Problem> {
+fn check_scale(row: &Row<'_>, delimiter: u8) -> Result<(), Problem> {
     let tokens = split_tokens(row, delimiter);
     if row.iter_cells().any(has_known_scale)
         || has_unknown_unit(&tokens)
