@@ -433,6 +433,19 @@ impl MockCluster {
                 },
                 ClientMessage::Query {
                     id,
+                    query:
+                        NodeQuery::BusinessDays {
+                            first_height,
+                            last_height,
+                        },
+                } => {
+                    let starts = self.state.lock().unwrap().ledger.calendar().list_days();
+                    let starts = dimora_types::select_days(&starts, first_height, last_height);
+                    let result = Ok(Answer::BusinessDays(starts.to_vec()));
+                    NodeMessage::Answer { id, result }
+                }
+                ClientMessage::Query {
+                    id,
                     query: NodeQuery::Reply { height },
                 } => NodeMessage::Answer {
                     id,
