@@ -157,9 +157,9 @@ The payer cannot cancel. A reservation remains cover even if the credit limit is
 | beyond that, the payers share 1,048,576. A payer gets another while it holds fewer of them than are free, so at most 540,672 in all | `too_many_pending` |
 | once the payers' first 16,384 add up to 1,048,576, an equal share of that number per payer (436 with 2,400 banks) | `too_many_pending`. At most 3,145,728 are pending |
 | 4,096 expiries per payer and payee in a minute of ledger time | `too_many_expired`, for that payee, until the minute ends |
-| 2,048 releases at the start of a block, the payers in turn. Each guard or marker of one counts as 8 more | the rest follow in later blocks |
+| 2,048 releases at the start of a block, the payers in turn. Each guard or marker of one counts as 8 more | the rest are marked as expired, and released in later blocks |
 
-A reservation takes about 250 bytes of each node's memory plus its reference, and about 1,100 at most. One that awaits its release still counts as reserved. It can never settle: an acceptance, a resend or a query releases it at once and answers `expired`.
+A reservation takes about 250 bytes of each node's memory plus its reference, and about 1,100 at most. One that awaits its release holds no cover and counts for no limit. It can never settle: an acceptance, a resend or a query releases it at once and answers `expired`. While over 16,384 await theirs, each new reservation releases one.
 
 ## Linked transfers
 
@@ -248,11 +248,11 @@ The primary's statements count together for the most severe one (handover, then 
 
 Each block header holds a hash of the height, the ledger time and its jumps, the members and their former keys, the accounts with the day's turnover, the cut-off and the digest of each [close](../docs/reports.md#business-days), the pending transfers, the payers' quotas, the executed commands, the endorsements, the views that have evidence, the details keys, the log of the id window's records and guards, and the permanent log with its quotas. It also covers a running hash of each account's entries, so a copy of the history can be checked from any 64th entry on. It is recomputed from a snapshot, so a snapshot can be checked against a certified header. One of height 0 must equal the cluster file's opening state.
 
-A block hashes what it changed, in trees, so its cost grows only with the logarithm of the number of banks and of pending transfers. The exception is the block that upgrades the rules, which reads every pending transfer. So does a checkpoint. With 1,048,576 pending, on a busy host, a snapshot held the executor for 0.08 to 0.32 s.
+A block hashes what it changed, in trees, so its cost grows only with the logarithm of the number of banks and of pending transfers. A block marks all reservations that have expired, and one that upgrades the rules may read every pending transfer. So does a checkpoint. With 1,048,576 pending, on a busy host, a snapshot held the executor for 0.08 to 0.32 s.
 
 ## Rule versions
 
-A block executes under the version that its proposal names, and this page describes version 4. Blocks of versions 1 to 3 replay to their original hashes, and the state migrates in the first block of a later version. A search by time takes every fall under version 2 for the end of a forward error. A key that was no longer kept at the upgrade to version 3 gets no second window. A transfer from before version 4 has no marker, guard or customers, and its entries have no extras. What version 1 wrote keeps these limits:
+A block executes under the version that its proposal names, and this page describes version 5. Blocks of versions 1 to 4 replay to their original hashes, and the state migrates in the first block of a later version. A search by time takes every fall under version 2 for the end of a forward error. A key that was no longer kept at the upgrade to version 3 gets no second window. A transfer from before version 4 has no marker, guard or customers, and its entries have no extras. What version 1 wrote keeps these limits:
 
 | from version 1 | limit |
 |---|---|
@@ -274,7 +274,7 @@ A block executes under the version that its proposal names, and this page descri
 | the same, undated and with two guards | 1.4 µs per transfer |
 | a reservation | 1.6 µs |
 | a block of one transfer beside 1,048,576 reservations | 8 µs |
-| the longest block while all of those expire | 17 ms |
+| the block in which all of those expire | 1.7 s |
 | capturing a checkpoint of them | 0.3 ms |
 
 For a lane's share of execution, each guard and each permanent lookup counts as one more transfer, and a return as eight more.

@@ -24,7 +24,7 @@ second needs one rule: a proof that arrives a complaint's lifetime after the vot
 | suspicion | why not |
 |---|---|
 | an id pays twice after a step, a fall or the upgrade | a record outlives `created_at` + window by the horizon, which never exceeds time and never falls |
-| compaction revives or hides a record | it copies only a record that equals the current one, and `retain_until` never decreases |
+| compaction revives or hides a record | it copies only a record that equals the current one, and `retain_until` never decreases. Guards [broke that later](bugs/block-with-two-results.md) |
 | a chain is planned on one state and executed on another, through lazy expiry or the record limit | a member that expires or is restricted fails the chain in the plan |
 | the alias cache, the order of pending transfers or a stale tree node differs after a restart | the cache is a function of the banks, the order is in the snapshot and the hash, and a removal marks its ancestors |
 | hostile complaints make a tally unverifiable, which drops it | the selection keeps a quorum of the newest, so f+1 correct ones |

@@ -29,6 +29,8 @@ pub struct Load {
     pub time_ordered_share: f64,
     /// The size of each transfer's sealed details, or 0 for none.
     pub details_bytes: usize,
+    /// With [`Mix::AllOperations`], one in 32 transfers is dated three days ahead, so the ledger compacts its id log.
+    pub has_misdated_transfers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +53,7 @@ impl Load {
             size: 1..=1,
             time_ordered_share: 0.0,
             details_bytes: 0,
+            has_misdated_transfers: false,
         }
     }
 }

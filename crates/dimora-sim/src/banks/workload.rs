@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use dimora_ledger::MAX_RECORDED_LEAD;
 use dimora_ledger::testing::derive_test_key;
 use dimora_types::{
     AdminAction, Amount, BankId, ClusterFile, Currency, Decision, DetailsKey, Digest, Operation,
@@ -266,6 +267,9 @@ impl Workload {
         let mut transfer = self.draw_transfer(payer, load, now);
         transfer.repeat_checks = derive_checks(transfer.id);
         transfer.details = derive_details(payer, &transfer).map(Arc::new);
+        if load.has_misdated_transfers && transfer.id.0[10].is_multiple_of(32) {
+            transfer.created_at = now.saturating_add(3 * MAX_RECORDED_LEAD);
+        }
         let random = &mut self.random;
         // Large amounts exhaust accounts, so that outcomes depend on the order of execution.
         transfer.amount.0 *= random.choose_value(&[0, 1, 1, 1000, 1000, 500_000, 500_000, 500_000]);

@@ -75,6 +75,8 @@ fn run_procedure(simulation: &mut Simulation, random: &mut Random) -> Result<(),
 fn run_stages(simulation: &mut Simulation, random: &mut Random) -> Result<(), Violation> {
     let load = Load {
         mix: Mix::AllOperations,
+        // Under the default window, no generation of the id log is due within a run.
+        has_misdated_transfers: simulation.cluster().id_window() < dimora_types::DEFAULT_ID_WINDOW,
         size: 1..=random.choose_value(&[1, 4, 4, 16]),
         ..Load::new(random.choose_value(&[0.5, 3.0, 8.0, 8.0, 20.0, 50.0]))
     };

@@ -31,10 +31,24 @@ fn build_node_command(cluster: &Fixture, file_limit: u32) -> Command {
     command
 }
 
+/// Returns the numbers of the TCP sockets and of all descriptors of a process. The others depend on its threads.
+#[cfg(target_os = "linux")]
+fn count_descriptors(process_id: u32) -> (usize, usize) {
+    let entries = std::fs::read_dir(format!("/proc/{process_id}/fd")).unwrap();
+    let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    let is_tcp = |path: &&std::path::PathBuf| {
+        let mut protocol = [0; 32];
+        let result = rustix::fs::getxattr(*path, "system.sockprotoname", &mut protocol);
+        result.is_ok() && protocol.starts_with(b"TCP")
+    };
+    (paths.iter().filter(is_tcp).count(), paths.len())
+}
+
 /// Linux only, since it counts the node's descriptors in `/proc`.
 #[cfg(target_os = "linux")]
 #[test]
 fn connections_leave_a_node_the_files_that_its_storage_needs() {
+    const INDEX_FILE_COUNT: usize = 280;
     let cluster = Fixture::start_cluster(4);
     cluster.signal_node(3, Signal::KILL);
     wait_until("node 3 is down", || {
@@ -65,10 +79,12 @@ fn connections_leave_a_node_the_files_that_its_storage_needs() {
     cluster
         .run("status --cluster cluster.toml --wait 60s")
         .expect_code(0);
-    let file_count = std::fs::read_dir(format!("/proc/{}/fd", node.0.id()))
-        .unwrap()
-        .count();
-    assert!(file_count < 80, "{file_count} open files");
+    let (tcp_count, file_count) = count_descriptors(node.0.id());
+    assert!((1..80).contains(&tcp_count), "{tcp_count} TCP sockets");
+    assert!(
+        file_count + 2 * INDEX_FILE_COUNT < FILE_LIMIT as usize,
+        "{file_count} open files"
+    );
     assert!(node.0.try_wait().unwrap().is_none());
 }
 
