@@ -70,6 +70,8 @@ pub(crate) struct Rules {
     pub frees_expired_cover: bool,
     /// The id log is compacted after the requests, in proportion to their records.
     pub paces_compaction: bool,
+    /// A stale details key keeps every new transfer of its request from executing, and not only its chain.
+    pub defers_stale_requests: bool,
 }
 
 const CURRENT: Rules = Rules {
@@ -96,6 +98,7 @@ const CURRENT: Rules = Rules {
     keeps_commands_across_eras: true,
     frees_expired_cover: true,
     paces_compaction: true,
+    defers_stale_requests: true,
 };
 
 impl Rules {

@@ -8,5 +8,6 @@ pub(super) const RULES: Rules = Rules {
     keeps_commands_across_eras: false,
     frees_expired_cover: false,
     paces_compaction: false,
+    defers_stale_requests: false,
     ..CURRENT
 };

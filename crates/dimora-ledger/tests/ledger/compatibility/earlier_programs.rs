@@ -62,7 +62,8 @@ fn an_earlier_program_gets_only_the_statuses_of_rule_version_3() {
     });
     let [no_key, stale] = [(3, 0), (4, 1)]
         .map(|(id, key_number)| add_details(&fixture.build_transfer(id, 2, 10), 1, 1, key_number));
-    fixture.send_transfers(1, &[first, similar, no_key, stale]);
+    fixture.send_transfers(1, &[first, similar, no_key]);
+    fixture.send_transfer(1, &stale);
 
     let rejected = FirstStatus::Rejected(RejectReason::IdConflict);
     let settled_conflict = Conflict(FirstStatus::Settled);

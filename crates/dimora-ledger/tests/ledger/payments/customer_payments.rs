@@ -135,6 +135,25 @@ fn stale_key_gives_no_outcome_to_a_transfer_or_its_chain() {
 }
 
 #[test]
+fn stale_key_gives_no_outcome_to_any_new_transfer_of_its_request() {
+    for (version, expected) in [(RuleVersion::V4, Settled), (RuleVersion::V5, STALE)] {
+        let mut fixture = Fixture::new();
+        fixture.cluster.rule_version = version;
+        set_key(&mut fixture, 2, 1);
+        let [repeat, earlier, later] = [1, 2, 3].map(|id| fixture.build_transfer(id, 3, 10));
+        fixture.send_transfer(1, &repeat);
+        let plain = fixture.build_transfer(4, 2, 100);
+        let mut transfers = [repeat, earlier, add_details(&plain, 1, 1, 0), later];
+        let statuses = extract_statuses(&fixture.send_transfers(1, &transfers));
+        assert_eq!(statuses, [Settled, expected, STALE, expected]);
+        transfers[2] = add_details(&plain, 1, 1, 1);
+        let statuses = extract_statuses(&fixture.send_transfers(1, &transfers));
+        assert_eq!(statuses, [Settled; 4]);
+        assert_eq!(fixture.get_balances()[..3], [870, 1100, 1030]);
+    }
+}
+
+#[test]
 fn reservation_keeps_no_ciphertext_and_its_entries_have_deadline_details_and_reason() {
     let mut fixture = Fixture::new();
     set_key(&mut fixture, 2, 1);
