@@ -171,6 +171,17 @@ impl Client {
         self.session().context.cluster()
     }
 
+    /// Returns the id of the current era, which changes when the client learns of a resumption.
+    pub fn get_era_id(&self) -> Digest {
+        self.session().context.get_era_id()
+    }
+
+    /// Completes once [`Self::get_era_id`] differs from `era_id`. It sends nothing.
+    pub async fn wait_for_new_era(&self, era_id: Digest) {
+        let context = &self.session().context;
+        context.wait_for_cluster(|it| *it.era_id() != era_id).await
+    }
+
     /// `None` for an observer.
     pub fn submitter(&self) -> Option<Submitter> {
         self.session().identity.submitter
@@ -203,7 +214,8 @@ impl Client {
     /// inside a call of this client, so it must not block.
     ///
     /// If the ledger has been resumed since `request` was signed, the client signs it again for the new era.
-    /// The receipt is also that of the original.
+    /// The receipt is also that of the original. A request with customer details fails instead, since
+    /// the new era may have other keys under the same numbers; [`crate::DetailsKeyring`] seals it again.
     pub fn submit_with_callback(
         &self,
         request: Arc<SignedRequest>,

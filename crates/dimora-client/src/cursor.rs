@@ -10,10 +10,11 @@
 //!
 //! Banks store these texts, so the hashes never change.
 //!
-//! A position without a balance check, as earlier releases wrote it or as a user types it, identifies no
-//! history. It counts the entries of the era that its suffix `@ERA` names, by default 0, and is refused if
-//! a later resumption may have given its sequence number to another entry.
+//! A position counts the entries of the era that its suffix `@ERA` names, by default 0. That decides where
+//! the entry check cannot: if the entry is pruned, or if an earlier release or a user has written a bare
+//! number. Such a position is refused if a later resumption may have given its number to another entry.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
@@ -27,15 +28,13 @@ use crate::selection_error::SelectionError;
 
 const CHECK_BYTES: usize = 4;
 const MAX_CHECK_COUNT: usize = 3;
-/// The account check and the balance check.
-const HISTORY_CHECK_COUNT: usize = 2;
 
 /// The last entry consumed of each account. Store its text unchanged.
 ///
 /// That text is `start` for the default, which precedes every entry. Otherwise it has up to 50
 /// characters per currency, as in `EUR:12-31c14cf4cb9046e2c33acf6c`, where the digits after the sequence
 /// number identify the account's history. `EUR:12,USD:3` is valid too, unless a resumption
-/// may have replaced those entries. `EUR:12@1` is entry 12 as of era 1.
+/// may have replaced those entries. After a resumption a suffix names the era: `EUR:12@1` is entry 12 of era 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cursor(pub(crate) BTreeMap<Currency, Position>);
 
@@ -48,6 +47,8 @@ pub(crate) struct AccountId {
     pub cluster_id: Digest,
     pub bank: BankId,
     pub currency: Currency,
+    /// The era whose history of the account is meant.
+    pub era: u32,
 }
 
 /// The point after entry `sequence` of one account.
@@ -56,8 +57,8 @@ pub(crate) struct Position {
     pub sequence: u64,
     /// The first 0 to 3 checks.
     checks: Vec<u8>,
-    /// The era whose entries `sequence` counts, unless the checks identify the history.
-    era: Option<u32>,
+    /// The era whose entries `sequence` counts. It is 0 before the first entry.
+    pub era: u32,
 }
 
 impl Position {
@@ -65,17 +66,14 @@ impl Position {
         Self {
             sequence,
             checks: Vec::new(),
-            era: (sequence > 0).then_some(era),
+            era: if sequence > 0 { era } else { 0 },
         }
     }
 
     pub fn from_account(account: &AccountId, sequence: u64) -> Self {
         let input = (account.cluster_id, account.bank, account.currency, sequence);
-        let position = Self {
-            sequence,
-            ..Self::default()
-        };
-        position.add_check(hash_value("dimora/cursor-account/1", &input))
+        Self::from_sequence(sequence, account.era)
+            .add_check(hash_value("dimora/cursor-account/1", &input))
     }
 
     pub fn from_balance(account: &AccountId, sequence: u64, balance: Balance) -> Self {
@@ -108,22 +106,24 @@ impl Position {
         !self.checks.is_empty()
     }
 
-    fn has_history_check(&self) -> bool {
-        self.checks.len() >= HISTORY_CHECK_COUNT * CHECK_BYTES
-    }
-
     /// Returns the record with the lowest base among the resumptions that may have lost entries since the
     /// position's era. An entry up to that base has the same sequence number in all those eras.
     pub fn find_rollback<'a>(&self, committee: &'a Committee) -> Option<&'a EraRecord> {
-        let era = self.era?;
+        let has_lost_entries = |record: &&EraRecord| match record.era.cmp(&self.era) {
+            Ordering::Less => false,
+            Ordering::Equal => committee.is_superseded(record),
+            Ordering::Greater => !record.is_complete(),
+        };
         (committee.eras().iter().map(|it| &it.record))
-            .filter(|record| record.era > era && !record.is_complete())
+            .filter(|record| self.sequence > 0 && has_lost_entries(record))
             .min_by_key(|record| record.base_height())
     }
 
     /// Notes that the position is valid in the current era of `committee`.
     pub fn confirm_era(&mut self, committee: &Committee) {
-        self.era = (!self.has_history_check()).then_some(committee.era().record.era);
+        if self.sequence > 0 {
+            self.era = committee.era().record.era;
+        }
     }
 
     pub fn has_entry_check(&self) -> bool {
@@ -156,9 +156,6 @@ impl Position {
         };
         let mut position = Self::from_sequence(sequence.parse().ok()?, era.parse().ok()?);
         position.checks = hex::decode(checks).ok()?;
-        if position.has_history_check() {
-            position.era = None;
-        }
         let is_whole =
             (1..=MAX_CHECK_COUNT).any(|count| position.checks.len() == count * CHECK_BYTES);
         (is_whole && position.sequence > 0).then_some(position)
@@ -166,6 +163,17 @@ impl Position {
 }
 
 impl Cursor {
+    /// Returns the cursor after entry `sequence` of `account`, without checks.
+    pub(crate) fn from_sequence(account: &AccountId, sequence: u64) -> Self {
+        let position = Position::from_sequence(sequence, account.era);
+        Self([(account.currency, position)].into())
+    }
+
+    /// Returns true if a position counts the entries of an era after the first.
+    pub(crate) fn has_later_era(&self) -> bool {
+        self.0.values().any(|position| position.era > 0)
+    }
+
     /// Returns the sequence number of the last entry consumed in `currency`, or 0.
     pub fn get_sequence(&self, currency: Currency) -> u64 {
         self.0
@@ -185,8 +193,8 @@ impl fmt::Display for Cursor {
             if position.has_checks() {
                 write!(formatter, "-{}", hex::encode(&position.checks))?;
             }
-            if let Some(era @ 1..) = position.era {
-                write!(formatter, "@{era}")?;
+            if position.era > 0 {
+                write!(formatter, "@{}", position.era)?;
             }
         }
         Ok(())
@@ -226,6 +234,7 @@ mod tests {
             cluster_id: Digest([1; 32]),
             bank: BankId(2),
             currency: Currency::EUR,
+            era: 0,
         };
         let entry = AccountEntry {
             sequence: 12,
@@ -243,6 +252,10 @@ mod tests {
         };
         let cursor = Cursor([(Currency::EUR, Position::from_entry(&account, &entry))].into());
         assert_eq!(cursor.to_string(), "EUR:12-31c14cf4cb9046e2c33acf6c");
+        assert_eq!(cursor.to_string().parse(), Ok(cursor));
+        let position = Position::from_entry(&AccountId { era: 2, ..account }, &entry);
+        let cursor = Cursor([(Currency::EUR, position)].into());
+        assert_eq!(cursor.to_string(), "EUR:12-31c14cf4cb9046e2c33acf6c@2");
         assert_eq!(cursor.to_string().parse(), Ok(cursor));
     }
 }

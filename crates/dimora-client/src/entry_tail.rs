@@ -9,15 +9,15 @@ use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use dimora_types::{
-    AccountEntry, AccountTail, Answer, BankId, Currency, EntryKind, EntryPoll, MAX_POLL_WAIT,
-    NodeId, NodeQuery, PublicKey,
+    AccountEntry, AccountTail, Answer, BankId, Currency, Digest, EntryKind, EntryPoll,
+    MAX_POLL_WAIT, NodeId, NodeQuery, PublicKey,
 };
 use tokio::sync::broadcast;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::client::Client;
-use crate::shared_tail::TailTask;
+use crate::shared_tail::{TailTask, TailUpdate};
 
 /// The least time between two polls of one node. A bank with two-phase transfers gets the short one
 /// for `FAST_POLL_PERIOD` after the last, since they have a deadline.
@@ -25,12 +25,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const FAST_POLL_PERIOD: Duration = Duration::from_secs(60);
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
-/// A feed that misses older updates fetches their entries from the nodes.
+/// A feed that misses an update makes an ordered read.
 const MAX_QUEUED_UPDATE_COUNT: usize = 32;
 
 /// Receives the updates that are published after its creation.
 pub(crate) struct TailSubscription {
-    receiver: broadcast::Receiver<Arc<AccountTail>>,
+    receiver: broadcast::Receiver<Arc<TailUpdate>>,
     _task: Arc<TailTask>,
 }
 
@@ -55,25 +55,32 @@ impl TailSubscription {
         }
     }
 
-    /// Waits for an update, and returns it with all later ones. It can be cancelled.
-    pub async fn receive_updates(&mut self) -> Vec<Arc<AccountTail>> {
+    /// Waits for an update, and returns it with all later ones. It can be cancelled. `None` says that
+    /// updates were missed, which may have been the only ones of their currency.
+    pub async fn receive_updates(&mut self) -> Option<Vec<Arc<TailUpdate>>> {
         let mut updates = Vec::new();
         while updates.is_empty() || !self.receiver.is_empty() {
-            // The only error says that updates were missed, since `_task` has the sender.
-            updates.extend(self.receiver.recv().await.ok());
+            // The channel stays open, since `_task` has the sender.
+            let Ok(update) = self.receiver.recv().await else {
+                self.receiver = self.receiver.resubscribe();
+                return None;
+            };
+            updates.push(update);
         }
-        updates
+        Some(updates)
     }
 }
 
 struct NodeAnswer {
     /// The node's key when it was asked.
     key: Option<PublicKey>,
+    /// The client's era when the node was asked.
+    era_id: Digest,
     tails: Vec<AccountTail>,
 }
 
 struct NodeState {
-    /// The last one since an update was published.
+    /// The last one, without the counts that have been published since.
     answer: Option<NodeAnswer>,
     is_polling: bool,
     /// The start of the last poll, or the end of the delay after its failure.
@@ -83,7 +90,9 @@ struct NodeState {
 struct Poller {
     client: Client,
     bank: BankId,
-    sender: broadcast::Sender<Arc<AccountTail>>,
+    sender: broadcast::Sender<Arc<TailUpdate>>,
+    /// The era that `known_counts` count.
+    era_id: Digest,
     known_counts: BTreeMap<Currency, u64>,
     nodes: Vec<NodeState>,
     polls: JoinSet<(NodeId, Option<NodeAnswer>)>,
@@ -91,7 +100,7 @@ struct Poller {
 }
 
 impl Poller {
-    fn new(client: Client, bank: BankId, sender: broadcast::Sender<Arc<AccountTail>>) -> Self {
+    fn new(client: Client, bank: BankId, sender: broadcast::Sender<Arc<TailUpdate>>) -> Self {
         let create_state = |_| NodeState {
             answer: None,
             is_polling: false,
@@ -99,6 +108,7 @@ impl Poller {
         };
         Self {
             nodes: client.cluster().nodes().iter().map(create_state).collect(),
+            era_id: client.get_era_id(),
             client,
             bank,
             sender,
@@ -154,10 +164,10 @@ impl Poller {
             known_counts: self.known_counts.clone().into_iter().collect(),
             max_wait_ms: MAX_POLL_WAIT.min(self.client.timeout() / 2).as_millis() as u32,
         });
-        let client = self.client.clone();
+        let (client, era_id) = (self.client.clone(), self.era_id);
         self.polls.spawn(async move {
             match client.query_node(node, query).await {
-                Ok(Answer::NewEntries(tails)) => (node, Some(NodeAnswer { key, tails })),
+                Ok(Answer::NewEntries(tails)) => (node, Some(NodeAnswer { key, era_id, tails })),
                 _ => (node, None),
             }
         });
@@ -176,6 +186,13 @@ impl Poller {
 
         let cluster = self.client.cluster();
         let committee = cluster.committee();
+        if *cluster.era_id() != self.era_id {
+            self.era_id = *cluster.era_id();
+            self.known_counts.clear();
+        }
+        for state in &mut self.nodes {
+            state.answer.take_if(|answer| answer.era_id != self.era_id);
+        }
         let answers: Vec<_> = (committee.nodes().zip(&self.nodes))
             .filter_map(|(node, state)| Some((node, state.answer.as_ref()?)))
             .filter(|(node, answer)| answer.key.as_ref() == committee.get_key(*node))
@@ -213,7 +230,18 @@ impl Poller {
         if update.entries.is_empty() || update.entries.iter().any(is_reservation) {
             self.fast_until = Instant::now() + FAST_POLL_PERIOD;
         }
-        self.nodes.iter_mut().for_each(|state| state.answer = None);
+        // The new counts of other currencies stay. Otherwise f hostile nodes and one correct node could
+        // publish a busy currency again and again, before f+1 correct nodes agree on a quiet one.
+        for answer in self.nodes.iter_mut().flat_map(|state| &mut state.answer) {
+            answer.tails.retain(|tail| {
+                let known_count = self.known_counts.get(&tail.currency);
+                tail.currency != update.currency && tail.entry_count > *known_count.unwrap_or(&0)
+            });
+        }
+        let update = TailUpdate {
+            era_id: self.era_id,
+            tail: update,
+        };
         // It fails only while the last subscription is being dropped.
         let _ = self.sender.send(update.into());
     }

@@ -15,6 +15,7 @@ use dimora_types::{
     BankId, Currency, Height, MAX_DETAILS_BYTES, PublicKey, Refusal, RequestError, RequestFailure,
 };
 
+use crate::cursor::Cursor;
 use crate::selection_error::SelectionError;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -38,21 +39,26 @@ pub enum ClientError {
     /// A statement needs entries that the nodes have pruned or lost.
     #[error(
         "the cluster no longer stores entries {first_sequence} to {last_sequence} of this account; \
-         the next usable `after` is {last_sequence}"
+         the next usable {}",
+        format_next_start(*last_sequence, next_cursor)
     )]
     PeriodPruned {
         first_sequence: u64,
         last_sequence: u64,
+        /// The position after `last_sequence`, with its era.
+        next_cursor: Cursor,
     },
     /// A feed has reached entries that the nodes have pruned or lost.
     #[error(
         "the cluster no longer stores entries {first_sequence} to {last_sequence} of the {currency} \
-         account; the next usable cursor has `{currency}:{last_sequence}`, and skips any credit among them"
+         account; the next usable cursor has `{next_cursor}`, and skips any credit among them"
     )]
     CursorPruned {
         currency: Currency,
         first_sequence: u64,
         last_sequence: u64,
+        /// The position after `last_sequence`, with its era. It lacks the other currencies.
+        next_cursor: Cursor,
     },
     /// A cursor of this account names an entry that the ledger does not have.
     #[error(
@@ -60,7 +66,7 @@ pub enum ClientError {
          cursor names; compare your bookings with a statement, and continue after the last entry that both have"
     )]
     RolledBack { currency: Currency, sequence: u64 },
-    /// A bare sequence number may be from before a resumption, which has used it for another entry.
+    /// A bare sequence number, or a cursor whose entry is pruned, may be from before a resumption, which has used it for another entry.
     #[error(
         "the ledger may have been rolled back to block {base_height}, so entry {sequence} of the {currency} \
          account may not be the one that you have read; compare your bookings with a statement, and pass a \
@@ -152,6 +158,14 @@ pub enum ClientError {
     /// It takes more than f hostile nodes, or an incompatible version.
     #[error("f+1 nodes agree on an invalid answer: {0}")]
     InvalidAnswer(&'static str),
+}
+
+/// `after` counts the entries of the first era, so a later era needs the cursor.
+fn format_next_start(sequence: u64, cursor: &Cursor) -> String {
+    match cursor.has_later_era() {
+        true => format!("cursor is `{cursor}`"),
+        false => format!("`after` is {sequence}"),
+    }
 }
 
 /// What a caller can do about a [`ClientError`].

@@ -3,12 +3,15 @@
 //! The feed is the bank's statements, filtered to credits. It starts with an ordered read, and then
 //! follows the client's long polls, which order nothing. While those bring no entry it repeats the
 //! ordered read every few seconds, which names an outage and detects a rollback.
+//!
+//! Invariant: all that the feed has read ahead is from one era. In a new one it starts again at the last
+//! cursor that it has reported, as a new feed would.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use dimora_types::{AccountEntry, AccountState, AccountTail, Currency, Direction, Height};
+use dimora_types::{AccountEntry, AccountState, AccountTail, Currency, Digest, Direction, Height};
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::time::{Instant, sleep_until};
@@ -61,21 +64,30 @@ pub struct CreditFeed {
 }
 
 struct FeedStep {
-    event: Result<FeedEvent, ClientError>,
+    event: Result<Option<FeedEvent>, ClientError>,
     has_ready_credit: bool,
+}
+
+struct UnreportedProgress {
+    reported_cursor: Cursor,
+    report_at: Instant,
 }
 
 struct FeedState {
     client: Client,
     cursor: Cursor,
-    /// When `cursor` first passed a debit since the last event.
-    unreported_since: Option<Instant>,
+    /// Set while `cursor` differs from that of the last event.
+    unreported: Option<UnreportedProgress>,
+    era_id: Digest,
+    deadline: Option<Instant>,
+    /// The pages to read before `deadline` applies: one per account. `None` before the first ordered read.
+    required_page_count: Option<usize>,
     is_listed: fn(&AccountEntry) -> bool,
     /// The statements that have unread entries.
     statements: VecDeque<StatementReader>,
     /// The rest of the last page, each with the position after it.
     entries: VecDeque<(AccountEntry, Position)>,
-    /// False until the caller's cursor has been compared with the entries that it names.
+    /// False until `cursor` has been compared with the entries that it names, and again after an error.
     is_cursor_verified: bool,
     /// It precedes the first ordered read, so no entry falls between the two.
     tail: Option<TailSubscription>,
@@ -97,10 +109,26 @@ impl Client {
         cursor: Cursor,
         is_listed: fn(&AccountEntry) -> bool,
     ) -> CreditFeed {
+        self.watch_entries_until(cursor, is_listed, None)
+    }
+
+    /// Like [`Self::watch_entries`], for a caller that polls with [`CreditFeed::read_event_until_deadline`].
+    ///
+    /// Every poll advances: `deadline` ends only the wait for new entries and the start of further pages.
+    /// The feed first reads a page of each account that has one, and reports the cursor that it has reached.
+    pub fn watch_entries_until(
+        &self,
+        cursor: Cursor,
+        is_listed: fn(&AccountEntry) -> bool,
+        deadline: Option<Instant>,
+    ) -> CreditFeed {
         let state = FeedState {
             client: self.clone(),
             cursor,
-            unreported_since: None,
+            unreported: None,
+            era_id: self.get_era_id(),
+            deadline,
+            required_page_count: None,
             is_listed,
             statements: VecDeque::new(),
             entries: VecDeque::new(),
@@ -112,9 +140,8 @@ impl Client {
         let events = stream::unfold(state, |mut state| async {
             let event = state.read_event().await;
             if event.is_err() {
-                // Their entry counts may be those of a history that has been rolled back.
-                state.statements.clear();
-                state.accounts = None;
+                // The nodes may have returned to copied directories, which starts no era.
+                state.discard_reads();
             }
             let has_ready_credit =
                 (state.entries.iter()).any(|(entry, _)| (state.is_listed)(entry));
@@ -164,6 +191,15 @@ impl CreditFeed {
 
     /// Waits for the next credit or cursor. Errors and cancellations are as in [`Self::read_credit`].
     pub async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
+        loop {
+            if let Some(event) = self.read_event_until_deadline().await? {
+                return Ok(event);
+            }
+        }
+    }
+
+    /// Like [`Self::read_event`], but returns `None` once, for the deadline of [`Client::watch_entries_until`].
+    pub async fn read_event_until_deadline(&mut self) -> Result<Option<FeedEvent>, ClientError> {
         let events = self
             .events
             .get_mut()
@@ -180,35 +216,90 @@ impl CreditFeed {
 }
 
 impl FeedState {
-    async fn read_event(&mut self) -> Result<FeedEvent, ClientError> {
+    async fn read_event(&mut self) -> Result<Option<FeedEvent>, ClientError> {
         loop {
+            if self.client.get_era_id() != self.era_id {
+                self.restart_in_current_era();
+            }
             if let Some((entry, position)) = self.entries.pop_front() {
-                self.cursor.0.insert(entry.currency, position);
                 if (self.is_listed)(&entry) {
-                    self.unreported_since = None;
+                    self.unreported = None;
+                    self.cursor.0.insert(entry.currency, position);
                     let cursor = self.cursor.clone();
-                    return Ok(FeedEvent::Credit(Box::new(Credit { entry, cursor })));
+                    return Ok(Some(FeedEvent::Credit(Box::new(Credit { entry, cursor }))));
                 }
-                self.unreported_since.get_or_insert_with(Instant::now);
-            } else if (self.unreported_since)
-                .is_some_and(|it| it.elapsed() >= CURSOR_REPORT_INTERVAL)
+                self.schedule_cursor_report();
+                self.cursor.0.insert(entry.currency, position);
+                continue;
+            }
+            let now = Instant::now();
+            let has_ended =
+                self.required_page_count == Some(0) && self.deadline.is_some_and(|it| it <= now);
+            if (self
+                .unreported
+                .take_if(|it| has_ended || it.report_at <= now))
+            .is_some()
             {
-                self.unreported_since = None;
-                return Ok(FeedEvent::Cursor(self.cursor.clone()));
-            } else if let Some(statement) = self.statements.front_mut() {
-                let entries = read_entries(statement).await?;
-                self.entries.extend(attach_positions(statement, entries));
-                // The accounts take turns, so that a busy one does not hold up the others.
-                self.statements.rotate_left(1);
-                self.statements.retain(|statement| !statement.is_finished());
-                self.ordered_read_at = Instant::now() + ORDERED_READ_INTERVAL;
-            } else {
-                self.wait_for_entries().await?;
+                return Ok(Some(FeedEvent::Cursor(self.cursor.clone())));
+            }
+            if has_ended {
+                self.deadline = None;
+                return Ok(None);
+            }
+            // A read that spans a resumption may mix two histories, or wait for entries that are gone.
+            let (client, era_id) = (self.client.clone(), self.era_id);
+            tokio::select! {
+                biased;
+                result = self.fetch_entries() => {
+                    if client.get_era_id() == era_id {
+                        result?;
+                    }
+                }
+                () = client.wait_for_new_era(era_id) => {}
             }
         }
     }
 
-    /// Returns after an update, an ordered read, or the time at which a cursor is to be reported.
+    /// Call it before `cursor` changes without an event.
+    fn schedule_cursor_report(&mut self) {
+        self.unreported.get_or_insert_with(|| UnreportedProgress {
+            reported_cursor: self.cursor.clone(),
+            report_at: Instant::now() + CURSOR_REPORT_INTERVAL,
+        });
+    }
+
+    fn restart_in_current_era(&mut self) {
+        self.era_id = self.client.get_era_id();
+        self.discard_reads();
+        if let Some(progress) = self.unreported.take() {
+            self.cursor = progress.reported_cursor;
+        }
+    }
+
+    /// Drops all that follows `cursor`, so that the feed continues with an ordered read that verifies it.
+    fn discard_reads(&mut self) {
+        self.entries.clear();
+        self.statements.clear();
+        self.accounts = None;
+        self.is_cursor_verified = false;
+        self.required_page_count = None;
+    }
+
+    async fn fetch_entries(&mut self) -> Result<(), ClientError> {
+        let Some(statement) = self.statements.front_mut() else {
+            return self.wait_for_entries().await;
+        };
+        let entries = read_entries(statement).await?;
+        self.entries.extend(attach_positions(statement, entries));
+        // The accounts take turns, so that a busy one does not hold up the others.
+        self.statements.rotate_left(1);
+        self.statements.retain(|statement| !statement.is_finished());
+        self.required_page_count = self.required_page_count.map(|it| it.saturating_sub(1));
+        self.ordered_read_at = Instant::now() + ORDERED_READ_INTERVAL;
+        Ok(())
+    }
+
+    /// Returns after an update, an ordered read, the deadline, or the time at which a cursor is due.
     async fn wait_for_entries(&mut self) -> Result<(), ClientError> {
         let (client, bank) = (self.client.clone(), self.client.bank()?);
         let tail = (self.tail).get_or_insert_with(|| TailSubscription::new(&client, bank));
@@ -219,13 +310,20 @@ impl FeedState {
             sleep_until(self.ordered_read_at).await;
             client.get_accounts().await
         };
-        let report_at = (self.unreported_since).map(|since| since + CURSOR_REPORT_INTERVAL);
+        let report_at = self.unreported.as_ref().map(|it| it.report_at);
+        let wake_at = report_at.into_iter().chain(self.deadline).min();
         let updates = tokio::select! {
             biased;
             updates = tail.receive_updates() => updates,
-            () = sleep_until(report_at.unwrap_or_else(Instant::now)), if report_at.is_some() => Vec::new(),
+            () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => Some(Vec::new()),
             accounts = read_accounts => return self.open_statements(accounts?).await,
         };
+        let Some(updates) = updates else {
+            return self.open_statements(client.get_accounts().await?).await;
+        };
+        let updates: Vec<_> = (updates.iter())
+            .filter_map(|update| (update.era_id == self.era_id).then_some(&update.tail))
+            .collect();
         let mut currencies: Vec<_> = updates.iter().map(|update| update.currency).collect();
         currencies.sort_unstable();
         currencies.dedup();
@@ -241,7 +339,7 @@ impl FeedState {
         &mut self,
         accounts: &Accounts,
         currency: Currency,
-        updates: &[Arc<AccountTail>],
+        updates: &[&AccountTail],
     ) -> Result<(), ClientError> {
         let updates = updates.iter().filter(|update| update.currency == currency);
         let position = self.cursor.0.get(&currency).cloned().unwrap_or_default();
@@ -289,9 +387,15 @@ impl FeedState {
             self.is_cursor_verified = true;
         }
         for statement in &statements {
-            (self.cursor.0).insert(statement.account().currency, statement.position.clone());
+            let currency = statement.account().currency;
+            // The cursor of an earlier era is refused once the nodes have pruned past the resumption.
+            if self.cursor.0[&currency].era != statement.position.era {
+                self.schedule_cursor_report();
+            }
+            (self.cursor.0).insert(currency, statement.position.clone());
         }
         statements.retain(|statement| !statement.is_finished());
+        self.required_page_count.get_or_insert(statements.len());
         self.statements = statements;
         self.accounts = Some(accounts);
         self.ordered_read_at = Instant::now() + ORDERED_READ_INTERVAL;
@@ -316,10 +420,12 @@ async fn read_entries(statement: &mut StatementReader) -> Result<Vec<AccountEntr
         Err(ClientError::PeriodPruned {
             first_sequence,
             last_sequence,
+            next_cursor,
         }) => Err(ClientError::CursorPruned {
             currency: statement.account().currency,
             first_sequence,
             last_sequence,
+            next_cursor,
         }),
         page => Ok(page?.entries),
     }

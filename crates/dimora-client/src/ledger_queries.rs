@@ -191,6 +191,7 @@ impl Client {
                 cluster_id: *self.cluster().cluster_id(),
                 bank: range.bank,
                 currency: range.currency,
+                era: self.cluster().committee().era().record.era,
             },
             entry_count: first_index.saturating_add(range.entry_count.into()),
         };

@@ -33,6 +33,7 @@
 #![doc = include_str!("overview.md")]
 
 mod agreement;
+mod block_position;
 mod business_days;
 mod client;
 mod config;
@@ -44,6 +45,7 @@ mod entry_tail;
 mod era_check;
 mod error;
 mod feed;
+mod file_lock;
 mod forks;
 mod founding;
 mod handshake;
@@ -78,6 +80,7 @@ pub use details::{DetailsContent, DetailsKeyring, NoteCipher, Payment, Unreadabl
 pub use dimora_dispatch::{ClientStatistics, NodeFailure, NodeFailures, SlowNodeReport};
 pub use error::{ClientError, ClientErrorKind};
 pub use feed::{Credit, CreditFeed, FeedEvent};
+pub use file_lock::lock_file;
 pub use founding::{FoundingError, FoundingRound};
 pub use operations::is_registered_alias;
 pub use outcome_stream::DecidedBlock;

@@ -9,6 +9,7 @@ use std::ops::Range;
 use dimora_types::{AccountEntry, Answer, Height, MAX_PAGE_ENTRY_COUNT, NodeQuery, Timestamp};
 
 use crate::agreement::PruningQuorum;
+use crate::cursor::Cursor;
 use crate::error::ClientError;
 use crate::history::AccountHistory;
 
@@ -64,6 +65,7 @@ impl AccountHistory {
             Ok(last_sequence) => ClientError::PeriodPruned {
                 first_sequence: index + 1,
                 last_sequence,
+                next_cursor: Cursor::from_sequence(&self.account, last_sequence),
             },
             Err(error) => error,
         }

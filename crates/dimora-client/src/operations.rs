@@ -2,9 +2,11 @@
 //!
 //! A read is ordered like a write, so it reflects every transfer that had a receipt when it began.
 
+use std::sync::Arc;
+
 use dimora_types::{
-    AccountState, Bank, BankId, Decision, Label, Operation, Outcome, Query, Resolution, Transfer,
-    TransferKey, TransferRecord, TransferResult, is_bic,
+    AccountState, Bank, BankId, Decision, Label, Operation, Outcome, Query, Resolution,
+    SignedRequest, Transfer, TransferKey, TransferRecord, TransferResult, is_bic,
 };
 
 use crate::client::{Client, Verified, read_wall_clock};
@@ -61,6 +63,13 @@ impl Client {
         let request = self.sign(&operation)?;
         // By the time of the receipt, its memory would have left the cache.
         drop(operation);
+        self.submit_for_results(request).await
+    }
+
+    pub(crate) async fn submit_for_results(
+        &self,
+        request: Arc<SignedRequest>,
+    ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
         let result_count = request.item_count();
         let answer = self.submit_and_extract(request, |outcome| match clear_replays(outcome) {
             Outcome::Transfers(results) if results.len() == result_count => Some(results),

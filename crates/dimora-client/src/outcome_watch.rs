@@ -5,13 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use dimora_types::{
-    AccountEntry, BankId, Direction, EntryKind, Height, ReasonCode, TransferKey, TransferRecord,
-    TransferResult, TransferStatus,
+    AccountEntry, BankId, Direction, EntryKind, Era, Height, ReasonCode, TransferKey,
+    TransferRecord, TransferResult, TransferStatus, UnknownReason,
 };
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
+use crate::feed::Credit;
 
 /// The entries are followed for at least this long after the last subscription.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,9 +66,16 @@ pub struct OutcomeWatch {
     state: Arc<Mutex<State>>,
 }
 
+#[derive(Clone, Copy)]
+struct PublishedOutcome {
+    /// The era whose history has the outcome.
+    era: u32,
+    outcome: TransferOutcome,
+}
+
 #[derive(Default)]
 struct State {
-    outcomes: HashMap<TransferKey, watch::Sender<Option<TransferOutcome>>>,
+    outcomes: HashMap<TransferKey, watch::Sender<Option<PublishedOutcome>>>,
     /// The height after which the feed has last started, or 0.
     start_height: watch::Sender<Height>,
     is_running: bool,
@@ -78,7 +86,9 @@ struct State {
 pub struct OutcomeSubscription {
     watch: OutcomeWatch,
     key: TransferKey,
-    outcome: watch::Receiver<Option<TransferOutcome>>,
+    outcome: watch::Receiver<Option<PublishedOutcome>>,
+    /// The era in which the transfer is known to be pending.
+    era: Arc<Era>,
     start_height: watch::Receiver<Height>,
 }
 
@@ -102,6 +112,7 @@ impl OutcomeWatch {
             watch: self.clone(),
             key,
             outcome: state.outcomes.entry(key).or_default().subscribe(),
+            era: self.client.cluster().committee().era().clone(),
             start_height: state.start_height.subscribe(),
         }
     }
@@ -127,7 +138,7 @@ impl OutcomeWatch {
                     .watch_entries(cursor, |it| TransferOutcome::from_entry(it).is_some());
                 loop {
                     match feed.read_credit().await {
-                        Ok(item) => self.publish_outcome(bank, &item.entry),
+                        Ok(item) => self.publish_outcome(bank, &item),
                         Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
                         Err(_) => break,
                     }
@@ -137,7 +148,8 @@ impl OutcomeWatch {
         }
     }
 
-    fn publish_outcome(&self, bank: BankId, entry: &AccountEntry) {
+    fn publish_outcome(&self, bank: BankId, item: &Credit) {
+        let entry = &item.entry;
         let Some(outcome) = TransferOutcome::from_entry(entry) else {
             return;
         };
@@ -150,19 +162,24 @@ impl OutcomeWatch {
             id: entry.id,
         };
         if let Some(sender) = self.lock_state().outcomes.get(&key) {
-            sender.send_replace(Some(outcome));
+            let era = item.cursor.0[&entry.currency].era;
+            sender.send_replace(Some(PublishedOutcome { era, outcome }));
         }
     }
 
-    /// Returns `None` if the transfer is still pending.
-    async fn read_outcome(&self, key: TransferKey) -> Option<TransferOutcome> {
-        let record = loop {
+    async fn read_status(&self, key: TransferKey) -> TransferOutcome {
+        let answer = loop {
             match self.client.get_transfer(key).await {
-                Ok(answer) => break answer.value?,
+                Ok(answer) => break answer,
                 Err(_) => sleep(RETRY_DELAY).await,
             }
         };
-        (record.status != TransferStatus::Pending).then(|| TransferOutcome::from_record(&record))
+        let not_found = TransferStatus::Unknown(UnknownReason::NotFound);
+        let missing = TransferOutcome {
+            result: TransferResult::new(not_found, answer.height()),
+            payee_reason: None,
+        };
+        (answer.value.as_ref()).map_or(missing, TransferOutcome::from_record)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -173,23 +190,47 @@ impl OutcomeWatch {
 impl OutcomeSubscription {
     /// Returns the outcome of the transfer, which has been pending since `reserved_height`. f+1 nodes
     /// agree on it. The call waits through an outage, so give it a timeout.
-    pub async fn wait_for_outcome(mut self, reserved_height: Height) -> TransferOutcome {
+    ///
+    /// If a resumption rolls the reservation back, the status is [`UnknownReason::NotFound`].
+    pub async fn wait_for_outcome(mut self, mut reserved_height: Height) -> TransferOutcome {
+        let client = self.watch.client.clone();
+        loop {
+            let era_id = self.era.id;
+            tokio::select! {
+                biased;
+                () = client.wait_for_new_era(era_id) => {}
+                outcome = self.wait_in_era(reserved_height) => return outcome,
+            }
+            self.era = client.cluster().committee().era().clone();
+            let outcome = self.watch.read_status(self.key).await;
+            if outcome.result.status != TransferStatus::Pending {
+                return outcome;
+            }
+            reserved_height = outcome.result.height;
+        }
+    }
+
+    async fn wait_in_era(&mut self, reserved_height: Height) -> TransferOutcome {
         // A feed that starts after the subscription may also start after the outcome.
         let read_missed_outcome = async {
             loop {
                 self.start_height.changed().await.ok()?;
-                let may_have_missed = *self.start_height.borrow_and_update() >= reserved_height;
-                if may_have_missed && let Some(outcome) = self.watch.read_outcome(self.key).await {
-                    return Some(outcome);
+                if *self.start_height.borrow_and_update() >= reserved_height {
+                    let outcome = self.watch.read_status(self.key).await;
+                    if outcome.result.status != TransferStatus::Pending {
+                        return Some(outcome);
+                    }
                 }
             }
         };
-        let is_later = |outcome: &Option<TransferOutcome>| {
-            outcome.is_some_and(|it| it.result.height >= reserved_height)
+        let is_later = |published: &Option<PublishedOutcome>| {
+            published.is_some_and(|it| {
+                it.era == self.era.record.era && it.outcome.result.height >= reserved_height
+            })
         };
         let receive_outcome = async { *self.outcome.wait_for(is_later).await.ok()? };
         tokio::select! {
-            Some(outcome) = receive_outcome => outcome,
+            Some(published) = receive_outcome => published.outcome,
             Some(outcome) = read_missed_outcome => outcome,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, Weak};
 
-use dimora_types::AccountTail;
+use dimora_types::{AccountTail, Digest};
 use tokio::sync::broadcast;
 use tokio::task::AbortHandle;
 
@@ -10,8 +10,14 @@ use tokio::task::AbortHandle;
 #[derive(Default)]
 pub(crate) struct SharedTail(pub Mutex<Weak<TailTask>>);
 
+pub(crate) struct TailUpdate {
+    /// The era of the nodes that have sent `tail`.
+    pub era_id: Digest,
+    pub tail: AccountTail,
+}
+
 pub(crate) struct TailTask {
-    pub sender: broadcast::Sender<Arc<AccountTail>>,
+    pub sender: broadcast::Sender<Arc<TailUpdate>>,
     pub handle: AbortHandle,
 }
 

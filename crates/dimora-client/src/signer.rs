@@ -90,13 +90,14 @@ impl Identity {
     }
 
     /// Returns the same request for the current era, or `None` unless it is signed for an earlier one.
+    /// Sealed details are valid only in the era of their keys, so a request with those gets `None` too.
     pub fn sign_for_current_era(
         &self,
         request: &SignedRequest,
     ) -> Result<Option<Arc<SignedRequest>>, ClientError> {
         let cluster = self.context.cluster();
         let mut earlier_eras = cluster.committee().eras().iter().rev().skip(1);
-        if !earlier_eras.any(|era| request.verify_signature(&era.id)) {
+        if !earlier_eras.any(|era| request.verify_signature(&era.id)) || has_details(request) {
             return Ok(None);
         }
         let signature = self.sign_digest(&request.signing_digest(cluster.era_id()))?;
@@ -118,6 +119,11 @@ impl Identity {
             query,
         })
     }
+}
+
+fn has_details(request: &SignedRequest) -> bool {
+    matches!(request.decode_operation(), Operation::Transfers(transfers)
+        if transfers.iter().any(|transfer| transfer.details.is_some()))
 }
 
 impl HandshakeSigner for Identity {

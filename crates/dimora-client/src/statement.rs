@@ -68,12 +68,14 @@ impl StatementReader {
         let mut states = accounts.value.iter().copied();
         let account = states.find(|account| account.currency == currency);
         let account = account.unwrap_or(AccountState::new(currency));
+        let cluster = client.cluster();
         let history = AccountHistory {
             client: client.clone(),
             account: AccountId {
-                cluster_id: *client.cluster().cluster_id(),
+                cluster_id: *cluster.cluster_id(),
                 bank: client.bank()?,
                 currency,
+                era: cluster.committee().era().record.era,
             },
             entry_count: account.entry_count,
         };
@@ -136,8 +138,7 @@ impl StatementReader {
 
     /// Like [`Self::seek_after`], for a `sequence` that is from this reader, and not from an earlier era.
     pub fn seek_after_current_entry(&mut self, sequence: u64) -> Result<(), ClientError> {
-        let era = self.history.client.cluster().committee().era().record.era;
-        self.seek_to_position(Position::from_sequence(sequence, era))
+        self.seek_to_position(Position::from_sequence(sequence, self.history.account.era))
     }
 
     /// Continues after `cursor`, unless that counts another history of the account.
@@ -189,29 +190,28 @@ impl StatementReader {
         Ok(())
     }
 
-    /// Verifies the position against the entry before it, unless f+1 nodes have pruned that.
+    /// Verifies the position against the entry before it, unless f+1 nodes have pruned that, and
+    /// against the resumptions since its era.
     pub(crate) async fn verify_previous_entry(&mut self) -> Result<(), ClientError> {
-        let (sequence, history) = (self.position(), &self.history);
-        let Some(index) = sequence.checked_sub(1) else {
+        let Some(index) = self.position().checked_sub(1) else {
             return Ok(());
         };
-        let entry = history.fetch_entry(index, PruningQuorum::Weak).await?;
-        let cluster = history.client.cluster();
-        if let Some(record) = self.position.find_rollback(cluster.committee()) {
-            // A pruned entry is in no later block than the next entry.
-            let mut max_height = entry.as_ref().map(|entry| entry.height);
-            if entry.is_none() && sequence < history.entry_count {
-                let next_entry = history.fetch_entry(sequence, PruningQuorum::Weak).await?;
-                max_height = next_entry.map(|entry| entry.height);
-            }
-            if max_height.is_none_or(|height| height > record.base_height()) {
-                return Err(ClientError::AmbiguousPosition {
-                    currency: self.account.currency,
-                    sequence,
-                    base_height: record.base_height(),
-                    current_era: cluster.committee().era().record.era,
-                });
-            }
+        let entry = self.history.fetch_entry(index, PruningQuorum::Weak).await;
+        let cluster = self.history.client.cluster();
+        self.check_era()?;
+        let entry = entry?;
+        // The entry check identifies the history in any era.
+        let is_identified = entry.is_some() && self.position.has_entry_check();
+        if let Some(record) = self.position.find_rollback(cluster.committee())
+            && !is_identified
+            && !(self.is_previous_entry_kept(entry.as_ref(), record.base_height())).await?
+        {
+            return Err(ClientError::AmbiguousPosition {
+                currency: self.account.currency,
+                sequence: self.position(),
+                base_height: record.base_height(),
+                current_era: cluster.committee().era().record.era,
+            });
         }
         if let Some(entry) = entry {
             self.verify_entry(&entry)?;
@@ -220,7 +220,34 @@ impl StatementReader {
         Ok(())
     }
 
-    /// Fails if the position is a bare sequence number that a resumption may have used again.
+    /// Returns true if the entry before the position is known to be in no block after `base_height`.
+    /// `entry` is `None` if f+1 nodes have pruned it.
+    async fn is_previous_entry_kept(
+        &self,
+        entry: Option<&AccountEntry>,
+        base_height: Height,
+    ) -> Result<bool, ClientError> {
+        let (sequence, history) = (self.position(), &self.history);
+        let is_kept = |entry: &AccountEntry| entry.height <= base_height;
+        if let Some(entry) = entry {
+            return Ok(is_kept(entry));
+        }
+        if sequence < history.entry_count {
+            let next_entry = history.fetch_entry(sequence, PruningQuorum::Weak).await?;
+            if next_entry.as_ref().is_some_and(is_kept) {
+                return Ok(true);
+            }
+        }
+        // Nodes prune in order, so those that store the era's first block store all of its entries.
+        match history.client.fetch_certificate(base_height + 1).await {
+            Err(error) if error.is_pruned() => return Ok(false),
+            result => result?,
+        };
+        let entry = history.fetch_entry(sequence - 1, PruningQuorum::Conclusive);
+        Ok(entry.await?.as_ref().is_none_or(is_kept))
+    }
+
+    /// Fails if a resumption since the position's era may have used its sequence number again.
     pub(crate) async fn verify_position_era(&mut self) -> Result<(), ClientError> {
         let cluster = self.history.client.cluster();
         if self.position.find_rollback(cluster.committee()).is_some() {
@@ -248,7 +275,9 @@ impl StatementReader {
         let mut unread = self.position()..end.min(self.account.entry_count);
         let mut entries = Vec::new();
         while !unread.is_empty() {
-            entries.append(&mut self.history.fetch_stored_entries(unread.clone()).await?);
+            // The nodes of a later era may never have these entries, so its error comes first.
+            let page = self.history.fetch_stored_entries(unread.clone()).await;
+            entries.append(&mut page.or_else(|error| self.check_era().and(Err(error)))?);
             unread.start = self.position() + entries.len() as u64;
         }
         self.check_era()?;

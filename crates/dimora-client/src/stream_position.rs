@@ -3,8 +3,9 @@
 //! A rollback reuses heights. A block's chain hash covers all earlier blocks, so a reader that finds its last
 //! block again, in the same answer as the next ones, has read one history without a gap.
 
-use dimora_types::{BlockSummary, ClusterFile, Digest, Height};
+use dimora_types::{BlockSummary, ClusterFile, Height};
 
+use crate::block_position::BlockPosition;
 use crate::error::ClientError;
 
 /// The next block that [`crate::Client::stream_outcomes`] returns.
@@ -17,8 +18,7 @@ pub struct StreamPosition {
 #[derive(Clone, Copy, Debug)]
 struct BlockIdentity {
     chain_tag: [u8; 8],
-    /// The era that has ordered the block.
-    era_id: Digest,
+    position: BlockPosition,
 }
 
 impl StreamPosition {
@@ -35,7 +35,7 @@ impl StreamPosition {
             height: summary.height + 1,
             previous_block: Some(BlockIdentity {
                 chain_tag: summary.chain_tag,
-                era_id: cluster.committee().get_era(summary.height).id,
+                position: BlockPosition::new(cluster, summary.height),
             }),
         }
     }
@@ -67,9 +67,10 @@ impl StreamPosition {
 
     /// Fails if `cluster` has a later era whose base is below the previous block.
     pub(crate) fn check_era(&self, cluster: &ClusterFile) -> Result<(), ClientError> {
-        let era_id = cluster.committee().get_era(self.height - 1).id;
         match self.previous_block {
-            Some(block) if block.era_id != era_id => Err(self.build_rollback_error()),
+            Some(block) if block.position.is_rolled_back(cluster) => {
+                Err(self.build_rollback_error())
+            }
             _ => Ok(()),
         }
     }

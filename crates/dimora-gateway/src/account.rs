@@ -1,12 +1,15 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
-use dimora_client::{Client, ClientError, EntrySelection, PeriodReader, Verified};
+use dimora_client::{
+    Client, ClientError, EntrySelection, PeriodReader, UnreadableDetails, Verified,
+};
 use dimora_types::{AccountState, Currency, Direction, Outcome, Query, ReasonCode, TransferId};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::banks::BankResolver;
+use crate::id_note::has_own_note;
 use crate::resolved_entry::{ResolvedEntry, resolve_entries};
 use crate::time::format_time;
 
@@ -111,6 +114,9 @@ pub struct Entry {
     /// In a debit, the text from which `id` derives, if it has at most 64 bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text_id: Option<String>,
+    /// `details_key_missing` if a debit's text id is encrypted under another details secret.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text_id_error: Option<&'static str>,
     pub counterparty: Option<String>,
     pub amount: String,
     pub currency: String,
@@ -161,6 +167,8 @@ impl From<ResolvedEntry> for Entry {
             kind: entry.kind.as_str(),
             direction: format_direction(entry.direction),
             id: entry.id,
+            text_id_error: (resolved.text_id.is_none() && has_own_note(&entry))
+                .then_some(UnreadableDetails::KeyMissing.as_str()),
             text_id: resolved.text_id,
             counterparty: resolved.counterparty.map(|bank| bank.name.to_string()),
             amount: entry.amount.format(entry.currency),

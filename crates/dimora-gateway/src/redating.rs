@@ -166,7 +166,7 @@ pub async fn send_transfer_with_redating(
 ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
     let client = keyring.client();
     apply_branch_guards(client, std::slice::from_mut(&mut item)).await?;
-    let cipher = item.note.and_then(|_| keyring.create_note_cipher());
+    let cipher = item.note.and_then(|_| keyring.set_up_note_cipher());
     let answer = keyring
         .send_payments(vec![item.build_payment(None, cipher.as_ref())])
         .await?;
@@ -203,7 +203,7 @@ pub(crate) async fn send_transfers_with_redating(
 ) -> CallResults {
     let client = keyring.client();
     let first_note = items.iter().find_map(|item| item.note);
-    let cipher = first_note.and_then(|_| keyring.create_note_cipher());
+    let cipher = first_note.and_then(|_| keyring.set_up_note_cipher());
     let send_first_request = async {
         apply_branch_guards(client, &mut items).await?;
         let payments = (items.iter()).map(|item| item.build_payment(None, cipher.as_ref()));

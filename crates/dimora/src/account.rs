@@ -117,7 +117,13 @@ async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<
     };
     print_cursor(&cursor)?;
     let banks = BankResolver::new(options.client.create_keyring(client)?);
-    let mut feed = EntryFeed::new(banks, cursor, select_filter(options.debits), Entry::from);
+    let mut feed = EntryFeed::new(
+        banks,
+        cursor,
+        select_filter(options.debits),
+        None,
+        Entry::from,
+    );
     let mut credit_count = 0;
     while options.count.is_none_or(|count| credit_count < count) {
         match feed.read_event().await {
@@ -128,6 +134,7 @@ async fn watch_credits(options: WatchOptions, output: Output) -> anyhow::Result<
                 credit_count += 1;
             }
             Ok(EntryFeedEvent::Cursor(cursor)) => print_cursor(&cursor)?,
+            Ok(EntryFeedEvent::Deadline) => break,
             Err(error) if error.is_retryable() => {
                 print_diagnostic(format_args!("warning: {error}; retrying"));
                 tokio::time::sleep(WATCH_RETRY_DELAY).await;

@@ -35,8 +35,7 @@ impl Command {
         let key = if self.prepare {
             keyring.prepare_next_key(self.force).await?
         } else if self.rotate {
-            let next_key = keyring.prepare_next_key(self.force).await?;
-            keyring.register_key(next_key).await?
+            keyring.rotate_key(self.force).await?
         } else {
             keyring.set_up_key().await?
         };

@@ -13,6 +13,7 @@ use dimora_gateway::http::{
 };
 use dimora_node::{LogFormat, raise_open_file_limit, start_logging};
 use serde_json::json;
+use tokio::sync::oneshot;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::{ClientOptions, InstantOptions};
@@ -24,6 +25,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 /// During an outage the gateway starts after this time, and registers its details key later.
 const KEY_SET_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const KEY_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An idle gateway learns of a resumption only from this periodic read of its details key.
+const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serve a bank's HTTP API, with its key
 #[derive(Args)]
@@ -103,8 +106,9 @@ impl Command {
             let _ = client.update_cluster().await;
         }
         let keyring = self.client.create_keyring(client)?;
-        let set_up_task = tokio::spawn(set_up_details_key(keyring.clone()));
-        let _ = tokio::time::timeout(KEY_SET_UP_TIMEOUT, set_up_task).await;
+        let (result_sender, first_result) = oneshot::channel();
+        tokio::spawn(maintain_details_key(keyring.clone(), result_sender));
+        let _ = tokio::time::timeout(KEY_SET_UP_TIMEOUT, first_result).await;
         let token_file = self
             .token_file
             .unwrap_or(self.client.key.with_extension("token"));
@@ -142,20 +146,30 @@ impl Command {
     }
 }
 
-/// Returns once the ledger has a key of the bank, since it rejects customer payments to the bank until
-/// then. A failure does not stop the gateway, since transfers without details need no key.
-async fn set_up_details_key(keyring: DetailsKeyring) {
+/// Keeps a key of the bank in the ledger, which rejects customer payments to a bank without one. A
+/// resumption can roll that key back. A failure does not stop the gateway, since transfers without details
+/// need no key. `result_sender` is dropped once the ledger has a key for the first time.
+async fn maintain_details_key(keyring: DetailsKeyring, result_sender: oneshot::Sender<()>) {
+    let mut result_sender = Some(result_sender);
     let mut reported_reason = None;
-    while let Err(error) = keyring.set_up_key().await {
-        if !error.is_retryable() && reported_reason.replace(error.reason()) != Some(error.reason())
-        {
-            print_diagnostic(format_args!(
-                "warning: the gateway can neither send nor read customer details: {error}"
-            ));
+    loop {
+        let era_id = keyring.client().get_era_id();
+        let result = keyring.verify_key().await;
+        match &result {
+            Ok(()) => reported_reason = None,
+            Err(error) if error.is_retryable() || reported_reason == Some(error.reason()) => {}
+            Err(error) => {
+                reported_reason = Some(error.reason());
+                print_diagnostic(format_args!(
+                    "warning: the gateway can neither send nor read customer details: {error}"
+                ));
+            }
         }
-        if matches!(error, ClientError::DetailsKeyMissing { .. }) {
-            return;
+        let mut delay = KEY_RETRY_DELAY;
+        if matches!(result, Ok(()) | Err(ClientError::DetailsKeyMissing { .. })) {
+            drop(result_sender.take());
+            delay = KEY_CHECK_INTERVAL;
         }
-        tokio::time::sleep(KEY_RETRY_DELAY).await;
+        let _ = tokio::time::timeout(delay, keyring.client().wait_for_new_era(era_id)).await;
     }
 }

@@ -156,6 +156,7 @@ pub fn format_entry(entry: &Entry) -> String {
     );
     let mut parts = vec![line];
     parts.extend((entry.text_id.as_ref()).map(|it| format!("(id {it:?})")));
+    parts.extend(entry.text_id_error.map(|it| format!("(id: {it})")));
     // Another bank wrote this text, so it is quoted and escaped.
     parts.extend((!entry.reference.is_empty()).then(|| format!("{:?}", entry.reference)));
     parts.extend(entry.details_error.map(str::to_owned));

@@ -18,6 +18,7 @@ mod keyring;
 mod note_cipher;
 mod payment;
 mod reader;
+mod rotation_marker;
 mod secret;
 
 pub use self::cipher::DetailsContent;

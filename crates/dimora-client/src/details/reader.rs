@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::cipher::{DetailsContent, PaymentContext, Recipient, open_details};
 use super::keyring::DetailsKeyring;
 use crate::agreement::PruningQuorum;
+use crate::block_position::BlockPosition;
 use crate::error::ClientError;
 use crate::parallel::map_in_parallel;
 
@@ -48,8 +49,38 @@ impl UnreadableDetails {
 }
 
 impl DetailsKeyring {
-    /// Returns one item per entry of this bank, which is `None` if the entry has no details.
+    /// Returns one item per entry of this bank, which is `None` if the entry has no details. It
+    /// fails with [`ClientError::RolledBack`] if a resumption removes one of the entries meanwhile.
     pub async fn read_details(
+        &self,
+        entries: &[AccountEntry],
+    ) -> Result<Vec<Option<Opened>>, ClientError> {
+        loop {
+            let cluster = self.client.cluster();
+            let era_id = *cluster.era_id();
+            tokio::select! {
+                biased;
+                result = self.fetch_and_open_details(entries) => {
+                    if self.client.get_era_id() == era_id {
+                        return result;
+                    }
+                }
+                () = self.client.wait_for_new_era(era_id) => {}
+            }
+            let new_cluster = self.client.cluster();
+            let is_rolled_back = |entry: &&AccountEntry| {
+                BlockPosition::new(&cluster, entry.height).is_rolled_back(&new_cluster)
+            };
+            if let Some(entry) = entries.iter().find(is_rolled_back) {
+                return Err(ClientError::RolledBack {
+                    currency: entry.currency,
+                    sequence: entry.sequence,
+                });
+            }
+        }
+    }
+
+    async fn fetch_and_open_details(
         &self,
         entries: &[AccountEntry],
     ) -> Result<Vec<Option<Opened>>, ClientError> {
@@ -66,11 +97,14 @@ impl DetailsKeyring {
         let (own_key, fetched) = futures::try_join!(self.set_up_key(), pages.try_concat())?;
         let sealed_entries = entries.iter().filter(|it| it.extras.details.is_some());
         let items: Vec<_> = sealed_entries.cloned().zip(fetched).collect();
-        let has_later_key = |(entry, fetched): &(AccountEntry, Fetched)| {
-            (fetched.as_ref()).is_ok_and(|it| get_key_number(entry, it) > own_key.number)
-        };
-        if items.iter().any(has_later_key) {
-            self.refresh_own_key().await?;
+        let secret = self.get_secret();
+        let missing_numbers = (items.iter())
+            .filter_map(|(entry, fetched)| Some(get_key_number(entry, fetched.as_ref().ok()?)))
+            .filter(|number| secret.get_seed(*number).is_none() || *number > own_key.number);
+        match missing_numbers.max() {
+            Some(number) if number > own_key.number => drop(self.refresh_own_key().await?),
+            Some(_) => self.reload_secret(own_key)?,
+            None => {}
         }
         let mut results = self.open_items(items).await?.into_iter();
         let get_result = |entry: &AccountEntry| entry.extras.details.and_then(|_| results.next());

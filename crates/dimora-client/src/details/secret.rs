@@ -16,6 +16,7 @@ use aws_lc_rs::hmac;
 use dimora_types::{DetailsKey, Digest, SecretKey, encode};
 
 use super::key_exchange::{Seed, derive_public_key};
+use crate::file_lock::lock_file;
 
 const FILE_HEADER: &str = "dimora-details-secret-1";
 const CONTENT_SECRET_NUMBER: u32 = 0;
@@ -53,6 +54,11 @@ impl DetailsSecret {
             .filter(|_| number != CONTENT_SECRET_NUMBER)
     }
 
+    /// Returns the number of the newest key, or 0.
+    pub fn get_last_number(&self) -> u32 {
+        self.0.last_key_value().map_or(0, |(number, _)| *number)
+    }
+
     pub fn derive_key(&self, number: u32) -> Option<DetailsKey> {
         let public_key = derive_public_key(self.get_seed(number)?);
         Some(DetailsKey { number, public_key })
@@ -73,25 +79,39 @@ impl DetailsSecret {
         // A link must keep pointing at the file that has the new key.
         let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
         let directory_path = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        // The lock keeps a concurrent command from overwriting this one's key.
-        let directory = File::open(directory_path)?;
-        directory.lock()?;
-        let mut secret = Self::read_file(&path)?;
-        if !secret.0.contains_key(&number) {
+        let secret = loop {
+            // The lock keeps a concurrent command from overwriting this one's key.
+            let old_file = match lock_file(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                result => Some(result?),
+            };
+            let mut secret = Self::read_file(&path)?;
+            if secret.0.contains_key(&number) {
+                break secret;
+            }
             for number in [CONTENT_SECRET_NUMBER, number] {
                 let seed = initial.0.get(&number).copied().unwrap_or_else(rand::random);
                 secret.0.entry(number).or_insert(seed);
             }
             // The new file is readable by its owner alone.
             let mut file = tempfile::NamedTempFile::new_in(directory_path)?;
-            if let Ok(old) = fs::metadata(&path) {
-                std::os::unix::fs::fchown(file.as_file(), Some(old.uid()), None)?;
+            if let Some(old_file) = &old_file {
+                std::os::unix::fs::fchown(file.as_file(), Some(old_file.metadata()?.uid()), None)?;
             }
             file.write_all(secret.to_text().as_bytes())?;
             file.as_file().sync_all()?;
-            file.persist(&path)?;
-        }
-        directory.sync_all()?;
+            let result = match old_file {
+                Some(_) => file.persist(&path),
+                None => file.persist_noclobber(&path),
+            };
+            match result {
+                Ok(_) => break secret,
+                // Another process has created the file. A dangling link does not count as one.
+                Err(_) if old_file.is_none() && path.exists() => {}
+                Err(error) => return Err(error.error),
+            }
+        };
+        sync_parent_directory(&path)?;
         Ok(secret)
     }
 
@@ -113,9 +133,36 @@ impl DetailsSecret {
     }
 }
 
+pub(super) fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    File::open(path.parent().ok_or(io::ErrorKind::IsADirectory)?)?.sync_all()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn concurrent_writers_keep_every_key_while_the_directory_is_locked() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory_lock = File::open(&directory).unwrap();
+        directory_lock.lock().unwrap();
+        let path = &directory.path().join("details.secret");
+        let add_key = |number| loop {
+            match DetailsSecret::add_key_to_file(path, number, &DetailsSecret::default()) {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
+                result => break result.unwrap(),
+            }
+        };
+        let secrets = std::thread::scope(|scope| {
+            let writers = [1, 2, 3, 4].map(|number| scope.spawn(move || add_key(number)));
+            writers.map(|writer| writer.join().unwrap())
+        });
+        let stored = DetailsSecret::read_file(path).unwrap();
+        for (number, seed) in secrets.iter().flat_map(|secret| &secret.0) {
+            assert_eq!(stored.0.get(number), Some(seed));
+        }
+    }
 
     /// Another result would leave a gateway that has only the signing key without its details key.
     #[test]

@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use dimora_client::{ClientConfig, ClientError, CreditFeed, Cursor, FeedEvent, OutcomeWatch};
-use dimora_types::{BankId, Decision, RejectReason, Transfer, TransferKey, TransferStatus};
+use dimora_types::{
+    AdminAction, BankId, Currency, Decision, RejectReason, Transfer, TransferKey, TransferStatus,
+};
 use tokio::time::timeout;
 
 use crate::mock::{Lie, MockCluster, create_transfer};
@@ -191,4 +193,41 @@ async fn outcome_watch_has_the_payees_reason_whether_its_feed_starts_before_or_a
             )
         );
     }
+}
+
+#[tokio::test]
+async fn feed_that_misses_updates_delivers_the_credit_of_a_quiet_currency() {
+    let mock = MockCluster::start().await;
+    let (payer, payee) = (mock.create_client(1), mock.create_client(2));
+    let funding = AdminAction::Fund {
+        bank: BankId(1),
+        amount: "1.00 USD".parse().unwrap(),
+    };
+    mock.execute_requests(vec![mock.cluster.sign_command(1, funding)]);
+    let [mut slow_feed, mut fast_feed] = [(); 2].map(|()| payee.watch_credits(Cursor::default()));
+    // Reservations make the polls fast.
+    let mut send_credit = async |id, currency| {
+        let transfer = Transfer {
+            currency,
+            is_two_phase: true,
+            ..create_transfer(id, 2, 1)
+        };
+        payer.send_transfer(transfer).await.unwrap();
+        assert_eq!(fast_feed.read_credit().await.unwrap().entry.id, id.into());
+    };
+    send_credit(1, Currency::EUR).await;
+    slow_feed.read_credit().await.unwrap();
+    send_credit(2, Currency::USD).await;
+    for id in 3..=50 {
+        send_credit(id, Currency::EUR).await;
+    }
+    // The feed is never idle, so it makes no periodic ordered read.
+    let mut ids = Vec::new();
+    for id in 51..=53 {
+        send_credit(id, Currency::EUR).await;
+        while !ids.contains(&id.into()) {
+            ids.push(slow_feed.read_credit().await.unwrap().entry.id);
+        }
+    }
+    assert!(ids.contains(&2.into()));
 }

@@ -30,6 +30,7 @@ fn get_missing_range<T: Debug>(result: Result<T, ClientError>) -> RangeInclusive
         Err(ClientError::PeriodPruned {
             first_sequence,
             last_sequence,
+            ..
         }) => first_sequence..=last_sequence,
         result => panic!("expected PeriodPruned, found {result:?}"),
     }

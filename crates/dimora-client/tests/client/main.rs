@@ -1,6 +1,7 @@
 //! The client against mock nodes that lie.
 
 mod cursors;
+mod details;
 mod feeds;
 mod forks;
 mod history_queries;

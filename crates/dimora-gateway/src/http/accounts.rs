@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::Version;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use dimora_client::{ClientError, EntrySelection};
+use dimora_client::{ClientError, EntrySelection, read_wall_clock};
 use dimora_types::{Currency, MAX_PAGE_ENTRY_COUNT, ReceiptFile};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -116,6 +116,11 @@ pub async fn get_statement(
     if !(1..=MAX_PAGE_ENTRY_COUNT).contains(&limit) {
         let cause = format!("expected 1 to {MAX_PAGE_ENTRY_COUNT}, found {limit}");
         return Err(ApiError::from_field("limit", cause));
+    }
+    if matches!(access, Access::ReadOnly) {
+        let pins_open_end = matches!(options.format, Format::Camt053);
+        let pins = &gateway.read_only_pins;
+        pins.reserve_pins(currency, &selection, pins_open_end, read_wall_clock())?;
     }
     let (format, content_type) = match options.format {
         Format::Csv => (StatementFormat::Csv, CSV_CONTENT_TYPE),

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use dimora_client::{ClientError, Cursor};
 use futures::{StreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::access::Access;
 use super::calls::WaitSeconds;
@@ -30,7 +30,7 @@ pub struct FeedRequest<'a> {
     pub filter: EntryFilter,
     /// The stream ends after this many entries.
     pub limit: Option<u64>,
-    /// The stream ends after this time.
+    /// After this time the stream ends with the pages in progress, or with their error.
     pub wait: Option<WaitSeconds>,
 }
 
@@ -60,19 +60,22 @@ pub async fn stream_events(
     };
     // Without this id, a caller that reconnects before the first credit would skip to a later `now`.
     let ready = build_cursor_event("ready", &cursor);
+    let deadline = (request.wait).map(|wait| Instant::now() + wait.to_duration());
     let source = EventSource {
-        feed: EntryFeed::new(request.banks, cursor, request.filter, format_entry),
+        feed: EntryFeed::new(
+            request.banks,
+            cursor,
+            request.filter,
+            deadline,
+            format_entry,
+        ),
         remaining_count: request.limit.unwrap_or(u64::MAX),
-        deadline: (request.wait).map(|wait| Instant::now() + wait.to_duration()),
+        deadline,
         last_error: None,
         _permit: permit,
     };
     let events = stream::unfold(source, |mut source| async {
-        let event = match source.deadline {
-            Some(deadline) => timeout_at(deadline, source.read_event()).await.ok()?,
-            None => source.read_event().await,
-        };
-        Some((event?, source))
+        Some((source.read_event().await?, source))
     });
     let mut shutdown = gateway.shutdown.clone();
     let events = stream::iter([ready]).chain(events).map(Ok::<_, Infallible>);
@@ -85,7 +88,14 @@ pub async fn stream_events(
 impl EventSource {
     async fn read_event(&mut self) -> Option<Event> {
         match self.last_error.take() {
-            Some(error) if error.is_retryable() => sleep_until(Instant::now() + RETRY_DELAY).await,
+            Some(error) if error.is_retryable() => {
+                let retry_at = Instant::now() + RETRY_DELAY;
+                if let Some(deadline) = self.deadline.filter(|deadline| *deadline <= retry_at) {
+                    sleep_until(deadline).await;
+                    return None;
+                }
+                sleep_until(retry_at).await
+            }
             Some(_) => return None,
             None if self.remaining_count == 0 => return None,
             None => {}
@@ -101,6 +111,7 @@ impl EventSource {
                 )
             }
             Ok(EntryFeedEvent::Cursor(cursor)) => Some(build_cursor_event("cursor", &cursor)),
+            Ok(EntryFeedEvent::Deadline) => None,
             Err(error) => {
                 let name = match error.is_retryable() {
                     true => "unavailable",

@@ -15,6 +15,7 @@ mod files;
 mod lookup;
 mod messages;
 mod metrics;
+mod read_only_pins;
 mod readiness;
 mod resolutions;
 mod response;

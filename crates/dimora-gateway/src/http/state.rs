@@ -13,6 +13,7 @@ use super::access_log::AccessLog;
 use super::batcher::Batcher;
 use super::error::ApiError;
 use super::metrics::Metrics;
+use super::read_only_pins::ReadOnlyPins;
 use super::readiness::Readiness;
 use super::statement_pages::StatementPages;
 use crate::banks::BankResolver;
@@ -44,6 +45,7 @@ pub struct Gateway {
     pub delivered: DeliveredPayments,
     pub open_day: OpenDay,
     pub statement_pages: StatementPages,
+    pub read_only_pins: ReadOnlyPins,
     pub instant_timeout: Duration,
     pub tokens: Tokens,
     pub access_log: Option<AccessLog>,
@@ -78,6 +80,7 @@ impl Gateway {
             delivered: DeliveredPayments::default(),
             open_day: OpenDay::default(),
             statement_pages: StatementPages::default(),
+            read_only_pins: ReadOnlyPins::default(),
             instant_timeout: options.instant_timeout,
             tokens: options.tokens,
             access_log: options.access_log,

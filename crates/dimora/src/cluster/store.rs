@@ -1,15 +1,14 @@
 //! Keeps a cluster file on disk in step with the updates that the nodes supply.
 
-use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use dimora_client::ClusterContext;
+use dimora_client::{ClusterContext, lock_file};
 use dimora_types::{ClusterFile, ClusterSpec, ClusterUpdate, parse_toml};
 use serde::Serialize;
 
-use crate::files::{OutputFile, get_parent_directory, read_text_file};
+use crate::files::{OutputFile, read_text_file};
 use crate::output::print_diagnostic;
 
 /// Returns a context that writes each new update to the file at `path`, which holds `cluster`.
@@ -32,10 +31,8 @@ pub fn store_updates(cluster: &ClusterFile, path: &Path) -> Result<()> {
     let write = || {
         let path = path.canonicalize()?;
         // Otherwise a process with fewer updates could replace the file last.
-        let directory = File::open(get_parent_directory(&path))?;
-        directory.lock()?;
-        let metadata = fs::metadata(&path)?;
-        ensure!(metadata.is_file(), "it is not a regular file");
+        let locked_file = lock_file(&path)?;
+        let metadata = locked_file.metadata()?;
         let text = read_text_file(&path, "cluster file")?;
         let stored: ClusterSpec = parse_toml(&text)?;
         let last_stored = stored.split_updates(cluster.accepted_count()).0.last();

@@ -132,7 +132,8 @@ async fn search_by_date_needs_only_the_entries_of_its_period() {
         error,
         ClientError::PeriodPruned {
             first_sequence: 1,
-            last_sequence: 8
+            last_sequence: 8,
+            ..
         }
     );
     assert!(is_named, "{error}");
@@ -187,7 +188,8 @@ async fn statement_names_a_usable_start_after_all_nodes_have_lost_their_history(
                 .unwrap_err(),
             ClientError::PeriodPruned {
                 first_sequence: 1,
-                last_sequence: 1
+                last_sequence: 1,
+                ..
             }
         )
     })

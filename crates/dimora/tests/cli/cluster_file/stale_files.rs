@@ -249,3 +249,23 @@ fn init_reads_a_spreadsheet_and_never_repeats_an_id() {
             .expect_error(2, "banks.csv");
     }
 }
+
+#[test]
+fn foreign_locks_block_no_command() {
+    let fixture = Fixture::start_cluster(4);
+    let old_text = fixture.read_file("cluster.toml");
+    execute_command(&fixture, "suspend-bank --bank bank-3").expect_code(0);
+    for (locked_name, is_updated) in [(".", true), ("old.toml", false)] {
+        fixture.write_file("old.toml", &old_text);
+        let lock = std::fs::File::open(fixture.get_path(locked_name)).unwrap();
+        lock.lock_shared().unwrap();
+        let run = fixture.run("account balance --cluster old.toml --key banks/bank-1.key");
+        let stderr = run.expect_code(0).stderr;
+        assert_eq!(fixture.read_file("old.toml") != old_text, is_updated);
+        assert_eq!(
+            stderr.contains("has held its lock"),
+            !is_updated,
+            "{stderr}"
+        );
+    }
+}

@@ -4,6 +4,8 @@ use std::io::{Read as _, Write as _};
 use std::net::TcpStream;
 use std::sync::Arc;
 
+use dimora_gateway::time::format_time;
+use dimora_types::Timestamp;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -143,4 +145,26 @@ fn gateway_serves_only_tls_with_a_certificate() {
         answer.starts_with("HTTP/1.1 200") && answer.contains("1000000.00"),
         "{answer}"
     );
+}
+
+#[test]
+fn read_only_token_has_its_own_limit_of_time_bounds() {
+    let fixture = Fixture::start_cluster(4);
+    let options = "--key banks/bank-1.key --read-token-file read.token";
+    let mut gateway = Gateway::start_with_options(&fixture, options);
+    let read_token = fixture.read_file("read.token").trim().to_owned();
+    let full_token = std::mem::replace(&mut gateway.token, read_token);
+    let build_path = |from_ms, to_ms| {
+        let [from, to] = [from_ms, to_ms].map(|it| format_time(Timestamp(it)));
+        format!("/v1/accounts/EUR/statement?from={from}&to={to}")
+    };
+    // A reversed period counts too, and needs no block.
+    for index in 0..4096 {
+        gateway.get_json(&build_path(2 * index + 1, 2 * index), 400);
+    }
+    gateway.get_json(&build_path(0, 1), 200);
+    let new_period = build_path(0, 10_000);
+    assert_eq!(gateway.get_json(&new_period, 403)["error"], "pin_limit");
+    gateway.token = full_token;
+    gateway.get_json(&new_period, 200);
 }

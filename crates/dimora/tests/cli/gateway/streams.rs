@@ -182,3 +182,24 @@ fn shutdown_cancels_the_id_lookups_of_an_import() {
     let expected = "not sent, because the gateway is shutting down";
     assert!(response.contains(expected), "{response}");
 }
+
+#[test]
+fn every_poll_of_a_feed_advances() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let poll_feed = |cursor: &str| {
+        let events = gateway.watch_credits(&format!("?wait_s=0&cursor={cursor}"), &[]);
+        let (name, cursor, _) = events.last().unwrap();
+        (name, cursor)
+    };
+    (fixture.run_as_bank(1, "transfer send --to bank-2 --amount 1")).expect_code(0);
+    let (name, cursor) = poll_feed("start");
+    assert!(
+        name == "cursor" && cursor.starts_with("EUR:1-"),
+        "{name} {cursor}"
+    );
+    (fixture.run_as_bank(2, "transfer send --to bank-1 --amount 1")).expect_code(0);
+    let (name, cursor) = poll_feed(&cursor);
+    assert_eq!(name, "credit");
+    assert_eq!(poll_feed(&cursor), ("ready".to_owned(), cursor));
+}

@@ -260,3 +260,22 @@ fn details_that_exceed_one_request_arrive_in_order_without_a_node() {
         );
     }
 }
+
+#[test]
+fn text_ids_outlast_a_new_signing_key_and_a_missing_secret_is_reported() {
+    const PAYER_SECRET: &str = "banks/details-1.secret";
+    let fixture = Fixture::start_cluster(4);
+    fs::remove_file(fixture.get_path(PAYER_SECRET)).unwrap();
+    (fixture.run_as_bank(1, "transfer send --to bank-2 --amount 1 --id INV-1")).expect_code(0);
+    (fixture.run("keygen --output banks/bank-11.key")).expect_code(0);
+    let action = "set-bank-key --bank bank-1 --public-key banks/bank-11.key.pub";
+    execute_command(&fixture, action).expect_code(0);
+    let read_text_id = || {
+        let page = fixture.run_as_bank(11, "account statement").expect_json(0);
+        let entry = &page["entries"][0];
+        json!([entry["text_id"], entry["text_id_error"]])
+    };
+    assert_eq!(read_text_id(), json!(["INV-1", null]));
+    fs::remove_file(fixture.get_path(PAYER_SECRET)).unwrap();
+    assert_eq!(read_text_id(), json!([null, "details_key_missing"]));
+}

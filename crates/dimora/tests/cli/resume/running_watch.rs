@@ -73,7 +73,7 @@ fn start_watch_past_backup(cluster: &Fixture) -> WatchProcess {
     watch
 }
 
-fn resume_from_backup(cluster: &Fixture) {
+pub fn resume_from_backup(cluster: &Fixture) {
     let names = ["node-0/data", "node-1/data", "node-2/data", "node-3/data"];
     remove_directories(cluster, &names);
     (cluster.run("local resume --dir . --backup backup --last-command 0")).expect_code(0);

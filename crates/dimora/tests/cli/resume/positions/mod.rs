@@ -1,5 +1,8 @@
 //! Bare sequence numbers and signed requests from before a resumption.
 
+mod details_keys;
+mod running_feed;
+
 use std::sync::Arc;
 
 use dimora_client::{Client, ClientConfig, ClusterContext};
