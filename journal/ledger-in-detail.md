@@ -61,7 +61,7 @@ A node can hold back a retry, which then extends nothing. So a record is stored 
 
 A payer may write 16,384 records while it is suspended, or for creation times over 24 hours ahead, also of where ledger time would be without the falls of the last id window. `resume-bank` and `set-bank-key` renew that number.
 
-Past the limit such a submission writes nothing and is never `rejected`. The ledger keeps one range that covers the creation times of these submissions, and answers `record_limit` to each new transfer of that payer that was created in it, so none of them can pay later. Send the same id with a creation time outside the range. `set-bank-key` clears the range.
+Past the limit such a submission writes nothing and is never `rejected`. The ledger keeps one range that covers the creation times of these submissions, and answers `record_limit` to each new transfer of that payer that was created in it, so none of them can pay later. Send the same id with a creation time outside the range. `set-bank-key` clears the range. Times over 5 minutes ahead are [kept apart](bugs/times-ahead-close-the-present.md).
 
 ## The payer's note
 

@@ -65,7 +65,10 @@ impl Ledger {
             bytes.extend(self.version_4.encode_digests());
         }
         if self.version >= RuleVersion::V5 {
-            bytes.extend(encode(&self.id_log.describe_regular_times()));
+            bytes.extend(encode(&(
+                self.id_log.describe_regular_times(),
+                self.future_times.compute_digest("dimora/future-times/1"),
+            )));
         }
         bytes
     }

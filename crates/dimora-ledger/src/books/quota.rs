@@ -19,6 +19,26 @@ impl UnrecordedTimes {
     pub fn contains(&self, time: Timestamp) -> bool {
         (self.first..=self.last).contains(&time)
     }
+
+    /// Widens `range` to `time`. One that ends before `oldest_executable` is replaced instead.
+    pub fn add_time(range: &mut Option<Self>, time: Timestamp, oldest_executable: Timestamp) {
+        let (mut first, mut last) = (time, time);
+        if let Some(times) = range.filter(|times| times.last >= oldest_executable) {
+            (first, last) = (first.min(times.first), last.max(times.last));
+        }
+        *range = Some(Self { first, last });
+    }
+}
+
+/// From rule version 5 on, what protects the ids that a payer has sent from the future beyond its record limit.
+/// Their times are kept out of [`Quota::unrecorded_times`], which would then close the present too.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FutureTimes {
+    /// The latest creation time within [`crate::MAX_RECORDED_LEAD`]. Each later outcome of the payer is retained
+    /// until then, and so counts for a replay of that submission.
+    pub min_retain_until: Timestamp,
+    /// Covers the other creation times.
+    pub unrecorded_times: Option<UnrecordedTimes>,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -44,18 +64,6 @@ impl Quota {
     pub fn has_too_many_expiries(&self, payee: BankId, time: Timestamp) -> bool {
         self.expiry_period == compute_period(time)
             && self.expiry_counts.get(&payee) >= Some(&MAX_PERIOD_EXPIRY_COUNT)
-    }
-
-    /// A range that ends before `oldest_executable` is dropped instead of widened.
-    pub fn add_unrecorded_time(&mut self, time: Timestamp, oldest_executable: Timestamp) {
-        let (mut first, mut last) = (time, time);
-        if let Some(times) = self
-            .unrecorded_times
-            .filter(|times| times.last >= oldest_executable)
-        {
-            (first, last) = (first.min(times.first), last.max(times.last));
-        }
-        self.unrecorded_times = Some(UnrecordedTimes { first, last });
     }
 }
 

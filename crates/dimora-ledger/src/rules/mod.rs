@@ -72,6 +72,8 @@ pub(crate) struct Rules {
     pub paces_compaction: bool,
     /// A stale details key keeps every new transfer of its request from executing, and not only its chain.
     pub defers_stale_requests: bool,
+    /// See `FutureTimes`.
+    pub separates_future_times: bool,
 }
 
 const CURRENT: Rules = Rules {
@@ -99,6 +101,7 @@ const CURRENT: Rules = Rules {
     frees_expired_cover: true,
     paces_compaction: true,
     defers_stale_requests: true,
+    separates_future_times: true,
 };
 
 impl Rules {

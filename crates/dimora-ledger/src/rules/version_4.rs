@@ -9,5 +9,6 @@ pub(super) const RULES: Rules = Rules {
     frees_expired_cover: false,
     paces_compaction: false,
     defers_stale_requests: false,
+    separates_future_times: false,
     ..CURRENT
 };

@@ -314,6 +314,82 @@ fn a_suspended_bank_writes_a_bounded_number_of_records_and_no_replay_pays() {
     );
 }
 
+/// Bank 1 passes its record limit while it is suspended, sends an id with each of `leads` and one without a
+/// lead, and is resumed. Returns the transfers with a lead, and their statuses.
+fn send_ahead_while_suspended(
+    fixture: &mut Fixture,
+    leads: &[Duration],
+) -> Vec<(Transfer, TransferStatus)> {
+    let bank = BankId(1);
+    fixture
+        .execute_action(AdminAction::SuspendBank { bank })
+        .unwrap();
+    let template = fixture.build_transfer(0, 2, 1);
+    assert_eq!(
+        send_copies(fixture, 1, 0..RECORD_COUNT + 1, &template),
+        Unknown(RecordLimit)
+    );
+    let send_ahead = |(id, lead): (u128, &Duration)| {
+        let transfer = Transfer {
+            created_at: fixture.time.saturating_add(*lead),
+            ..fixture.build_transfer(id, 2, 1)
+        };
+        let status = fixture.send_transfer(1, &transfer).status;
+        (transfer, status)
+    };
+    let results = (100_000..).zip(leads).map(send_ahead).collect();
+    assert_eq!(fixture.store.records.len() as u128, RECORD_COUNT);
+    fixture
+        .execute_action(AdminAction::ResumeBank { bank })
+        .unwrap();
+    fixture.restart();
+    results
+}
+
+#[test]
+fn times_that_a_suspended_bank_has_sent_ahead_do_not_close_the_present_and_no_replay_pays() {
+    let mut fixture = Fixture::new();
+    let leads = [ID_WINDOW / 2, ID_WINDOW * 5, MAX_RECORDED_LEAD * 2];
+    let sent = send_ahead_while_suspended(&mut fixture, &leads);
+    assert!(
+        sent.iter()
+            .map(|it| it.1)
+            .eq([CreatedInFuture, CreatedInFuture, RecordLimit].map(Unknown))
+    );
+    fixture.advance_time(SECOND);
+    for (transfer, _) in &sent {
+        let corrected = Transfer {
+            created_at: fixture.time,
+            ..transfer.clone()
+        };
+        assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
+    }
+    // Each replay comes at the last moment at which it could execute.
+    for ((transfer, _), expected) in sent.iter().zip([Settled, Settled, Unknown(RecordLimit)]) {
+        fixture.run_for(
+            transfer
+                .created_at
+                .saturating_add(ID_WINDOW)
+                .duration_since(fixture.time),
+        );
+        fixture.restart();
+        assert_eq!(fixture.send_transfer(1, transfer).status, expected);
+    }
+    assert_eq!(fixture.get_account(1).balance.0, OPENING_BALANCE - 3);
+}
+
+#[test]
+#[should_panic(expected = "the bank is blocked")]
+fn times_that_a_bank_has_sent_days_ahead_do_not_block_it_when_they_arrive() {
+    let mut fixture = Fixture::new();
+    send_ahead_while_suspended(&mut fixture, &[2, 4].map(|count| MAX_RECORDED_LEAD * count));
+    fixture.advance_time(MAX_RECORDED_LEAD * 3);
+    let status = fixture
+        .send_transfer(1, &fixture.build_transfer(200_000, 2, 1))
+        .status;
+    assert!(status == Settled, "the bank is blocked: {status:?}");
+}
+
 #[test]
 fn ids_that_are_dated_far_ahead_are_bounded_and_no_replay_pays() {
     let mut fixture = Fixture::new();

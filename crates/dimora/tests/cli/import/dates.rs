@@ -333,7 +333,6 @@ fn clock_that_is_minutes_ahead_does_not_block_a_resumed_bank() {
 }
 
 #[test]
-#[should_panic(expected = "the resumed bank is blocked")]
 fn clock_that_is_hours_ahead_does_not_block_a_resumed_bank() {
     let run = send_after_suspension_with_clock_lead(2 * HOUR);
     assert!(run.code == 0, "the resumed bank is blocked: {run:?}");
