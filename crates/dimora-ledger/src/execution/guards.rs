@@ -24,7 +24,7 @@ use crate::permanent::FOR_EVER;
 use crate::store::{LedgerStore, build_internal_record};
 
 /// The status of a guard that only reservations have written on success, once all are released.
-pub(crate) const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
+const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
 
 #[derive(Default)]
 struct StoredGuard {

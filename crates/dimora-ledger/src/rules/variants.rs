@@ -1,6 +1,6 @@
 //! The blocks of rule version 4 that have more than one result.
 //!
-//! Version 4 lets a guard's record expire before a void or a pending record that it has replaced. Release
+//! Version 4 lets a guard's record expire before a void one, and before those that this had replaced. Release
 //! 0.3.0 then read the older record if its store had dropped the newer one, which it did at its next
 //! checkpoint. The chain does not record that moment, and only a certificate shows the result.
 //!
@@ -16,7 +16,7 @@ use dimora_types::{
 };
 
 use super::variant_store::{BlockVariant, TrialRecords, VariantStore};
-use crate::execution::{ExecuteError, VOID};
+use crate::execution::ExecuteError;
 use crate::id_log::{Compaction, IdLog};
 use crate::ledger::Ledger;
 use crate::store::{LedgerStore, NO_BANK, derive_guard_key};
@@ -164,7 +164,7 @@ impl Ledger {
         while let Some((page_number, records)) = compaction.read_next_page(&id_log, store)? {
             for (key, _) in records.into_iter().filter(|(key, _)| key.payer == NO_BANK) {
                 check_guard(store, &id_log, key, &|record| {
-                    matches!(record.status, VOID | TransferStatus::Pending)
+                    record.status != TransferStatus::Settled
                 })?;
             }
             id_log.finish_compacted_page(page_number);
@@ -176,11 +176,16 @@ impl Ledger {
             request.visit_transfers(|transfer| {
                 transfer.repeat_checks.list_guards().try_for_each(|guard| {
                     check_guard(store, &id_log, derive_guard_key(payer, guard), &|record| {
-                        record.status == TransferStatus::Pending
-                            && self
-                                .count_guard_holders(payer, guard, record)
-                                .reserved_count
-                                == 0
+                        match record.status {
+                            TransferStatus::Pending => {
+                                self.count_guard_holders(payer, guard, record)
+                                    .reserved_count
+                                    == 0
+                            }
+                            // A reservation on success can have replaced it, if the key has both modes.
+                            TransferStatus::Rejected(_) => true,
+                            _ => false,
+                        }
                     })
                 })
             })?;

@@ -2,3 +2,4 @@
 
 mod earlier_programs;
 mod upgrade;
+mod variants;

@@ -476,3 +476,22 @@ fn at_the_global_limit_each_payer_keeps_an_equal_share_of_the_reservations() {
     }
     fixture.ledger.check_invariants().unwrap();
 }
+
+/// The operator's guide sizes a node's memory for 450 MiB per million reservations.
+#[test]
+#[should_panic(expected = "exceeds the sizing")]
+fn the_largest_reservations_fit_the_sizing_of_a_node() {
+    let mut fixture = Fixture::new();
+    let reservation = Transfer {
+        reference: "\u{10ffff}".repeat(140).parse().unwrap(),
+        ..build_short_reservation(&fixture, 2)
+    };
+    fixture.execute_block(Vec::new());
+    let empty_bytes = fixture.ledger.encode_snapshot().len();
+    assert_eq!(send_copies(&mut fixture, 1, 0..1000, &reservation), Pending);
+    let million_bytes = (fixture.ledger.encode_snapshot().len() - empty_bytes) * 1000;
+    assert!(
+        million_bytes <= 450 << 20,
+        "{million_bytes} bytes per million exceeds the sizing"
+    );
+}

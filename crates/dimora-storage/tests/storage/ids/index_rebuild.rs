@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use dimora_sim::SimulatedDisk;
 use dimora_storage::*;
 
-use crate::script::{Script, list_files};
+use crate::script::{Script, list_files, read_file};
 
 fn truncate_id_runs(disk: &SimulatedDisk) {
     for name in list_files(disk, ".run")
@@ -49,4 +49,29 @@ fn a_stop_ends_the_build_of_an_id_index_and_the_next_start_completes_it() {
         script.check_reads(&store.reader);
         script.verify_disk(&disk).unwrap();
     }
+}
+
+#[test]
+#[should_panic(expected = "the whole index is built again")]
+fn one_damaged_run_leaves_the_other_runs_in_use() {
+    let (script, disk) = (Script::generate(40, 40, 3600), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 40);
+    drop(script.open_store(&disk).unwrap());
+    let mut names = list_files(&disk, ".run");
+    names.retain(|name| name.starts_with("index"));
+    let (damaged_name, other_names) = names.split_first().unwrap();
+    assert!(!other_names.is_empty());
+    let contents: Vec<_> = other_names
+        .iter()
+        .map(|name| read_file(&disk, name))
+        .collect();
+    disk.open_file(damaged_name).unwrap().set_size(64).unwrap();
+    drop(script.open_store(&disk).unwrap());
+    let mut later_contents = list_files(&disk, ".run")
+        .into_iter()
+        .map(|name| read_file(&disk, &name));
+    assert!(
+        later_contents.any(|it| contents.contains(&it)),
+        "the whole index is built again"
+    );
 }

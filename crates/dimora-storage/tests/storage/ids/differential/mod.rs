@@ -175,7 +175,6 @@ fn the_real_store_gives_the_results_of_a_store_that_drops_nothing() {
 #[test]
 fn the_real_store_follows_the_certificates_of_any_store_of_rule_version_4() {
     assert_no_failure(list_seeds(16), |generator| {
-        generator.mixes_guard_modes = false;
         let settings = ChainSettings {
             block_count: BLOCK_COUNT,
             upgrade_heights: [1, BLOCK_COUNT * 3 / 4],
