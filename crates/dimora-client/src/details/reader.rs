@@ -5,11 +5,13 @@
 
 use std::sync::Arc;
 
+use dimora_dispatch::NodeFailure;
 use dimora_types::{
-    AccountEntry, Answer, DetailsRequest, Direction, MAX_PAGE_DETAILS_COUNT, NodeQuery,
-    SealedDetails, TransferPosition,
+    AccountEntry, Answer, DetailsRequest, Direction, MAX_PAGE_DETAILS_COUNT, NodeQuery, Refusal,
+    SealedDetails,
 };
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt as _, StreamExt as _, TryStreamExt as _};
 use tokio::time::Instant;
 
@@ -84,19 +86,18 @@ impl DetailsKeyring {
         &self,
         entries: &[AccountEntry],
     ) -> Result<Vec<Option<Opened>>, ClientError> {
-        let pointers = entries.iter().filter_map(|entry| entry.extras.details);
-        let positions: Vec<_> = pointers.map(|pointer| pointer.position).collect();
-        if positions.is_empty() {
+        let sealed_entries: Vec<_> =
+            (entries.iter().filter(|it| it.extras.details.is_some())).collect();
+        if sealed_entries.is_empty() {
             return Ok(vec![None; entries.len()]);
         }
         let page_length = MAX_PAGE_DETAILS_COUNT.min(self.query_size.get_entry_count() as usize);
-        let pages: Vec<_> = (positions.chunks(page_length))
+        let pages: Vec<_> = (sealed_entries.chunks(page_length))
             .map(|page| self.fetch_page(page))
             .collect();
         let pages = futures::stream::iter(pages).buffered(MAX_CONCURRENT_PAGE_COUNT);
         let (own_key, fetched) = futures::try_join!(self.set_up_key(), pages.try_concat())?;
-        let sealed_entries = entries.iter().filter(|it| it.extras.details.is_some());
-        let items: Vec<_> = sealed_entries.cloned().zip(fetched).collect();
+        let items: Vec<_> = sealed_entries.into_iter().cloned().zip(fetched).collect();
         let secret = self.get_secret();
         let missing_numbers = (items.iter())
             .filter_map(|(entry, fetched)| Some(get_key_number(entry, fetched.as_ref().ok()?)))
@@ -114,12 +115,13 @@ impl DetailsKeyring {
     /// Nodes refuse a page if they have pruned any of it, so such a page is fetched in halves.
     fn fetch_page<'a>(
         &'a self,
-        positions: &'a [TransferPosition],
+        entries: &'a [&'a AccountEntry],
     ) -> BoxFuture<'a, Result<Vec<Fetched>, ClientError>> {
         async move {
+            let pointers = entries.iter().filter_map(|entry| entry.extras.details);
             let query = NodeQuery::Details(DetailsRequest {
                 bank: self.client.bank()?,
-                positions: positions.to_vec(),
+                positions: pointers.map(|pointer| pointer.position).collect(),
             });
             let extract = |answer| match answer {
                 Answer::Details(items) => Some(items),
@@ -128,10 +130,10 @@ impl DetailsKeyring {
             let started_at = Instant::now();
             let deadline = started_at + self.client.timeout();
             let answer = (self.client)
-                .fetch_agreed_answer(query, extract, PruningQuorum::Conclusive, deadline)
+                .fetch_agreed_answer(query.clone(), extract, PruningQuorum::Conclusive, deadline)
                 .await;
             // A node limits a bank's queries per second, and a slow link the bytes per timeout.
-            let item_count = positions.len() as u64;
+            let item_count = entries.len() as u64;
             match &answer {
                 Ok(_) if started_at.elapsed() < self.client.timeout() / FAST_PAGE_DIVISOR => {
                     self.query_size.raise_to(2 * item_count)
@@ -140,7 +142,7 @@ impl DetailsKeyring {
                 _ => {}
             }
             match answer {
-                Ok(items) if items.len() == positions.len() => {
+                Ok(items) if items.len() == entries.len() => {
                     let items = items.into_iter();
                     Ok(items
                         .map(|it| it.ok_or(UnreadableDetails::Invalid))
@@ -149,10 +151,14 @@ impl DetailsKeyring {
                 Ok(_) => Err(ClientError::InvalidAnswer(
                     "the number of details differs from the number of positions",
                 )),
+                Err(error) if self.is_waiting_for_holders(&error) => self
+                    .fetch_from_single_holder(entries, query)
+                    .await?
+                    .ok_or(error),
                 Err(error) if !error.is_pruned() => Err(error),
-                Err(_) if positions.len() == 1 => Ok(vec![Err(UnreadableDetails::Pruned)]),
+                Err(_) if entries.len() == 1 => Ok(vec![Err(UnreadableDetails::Pruned)]),
                 Err(_) => {
-                    let (first_half, second_half) = positions.split_at(positions.len() / 2);
+                    let (first_half, second_half) = entries.split_at(entries.len() / 2);
                     let mut items = self.fetch_page(first_half).await?;
                     items.extend(self.fetch_page(second_half).await?);
                     Ok(items)
@@ -160,6 +166,41 @@ impl DetailsKeyring {
             }
         }
         .boxed()
+    }
+
+    /// Returns true if some nodes have pruned a page, and too few of the others have answered.
+    fn is_waiting_for_holders(&self, error: &ClientError) -> bool {
+        let is_pruned = |(_, it): &&(_, NodeFailure)| *it == NodeFailure::Refused(Refusal::Pruned);
+        let weak_quorum = self.client.cluster().committee().weak_quorum();
+        matches!(error, ClientError::Timeout { failures, .. }
+            if failures.0.iter().filter(is_pruned).count() >= weak_quorum)
+    }
+
+    /// Returns the first answer to `query` in which the details of all `entries` open. An entry has the
+    /// hash of its details, so such an answer needs no second node.
+    async fn fetch_from_single_holder(
+        &self,
+        entries: &[&AccountEntry],
+        query: NodeQuery,
+    ) -> Result<Option<Vec<Fetched>>, ClientError> {
+        self.verify_key().await?;
+        let mut answers: FuturesUnordered<_> = (self.client.cluster().committee().nodes())
+            .map(|node| self.client.query_node(node, query.clone()))
+            .collect();
+        while let Some(answer) = answers.next().await {
+            let Ok(Answer::Details(items)) = answer else {
+                continue;
+            };
+            let fetched: Vec<_> = items.into_iter().flatten().map(Ok).collect();
+            if fetched.len() != entries.len() {
+                continue;
+            }
+            let items = entries.iter().copied().cloned().zip(fetched.clone());
+            if (self.open_items(items.collect()).await?.iter()).all(Result::is_ok) {
+                return Ok(Some(fetched));
+            }
+        }
+        Ok(None)
     }
 
     async fn open_items(

@@ -231,3 +231,21 @@ async fn feed_that_misses_updates_delivers_the_credit_of_a_quiet_currency() {
     }
     assert!(ids.contains(&2.into()));
 }
+
+/// As while the nodes rebuild their history after a resumption.
+#[tokio::test]
+#[should_panic(expected = "the new credit is withheld")]
+async fn feed_delivers_a_new_credit_while_the_entry_at_its_cursor_is_not_ready() {
+    let mock = MockCluster::start().await;
+    let payer = mock.create_client(1);
+    payer.send_transfer(create_transfer(1, 2, 1)).await.unwrap();
+    let cursor = mock.create_client(2).get_latest_cursor().await.unwrap();
+    (0..4).for_each(|index| mock.set_lie(index, Lie::DamagedHistory(1)));
+    payer.send_transfer(create_transfer(2, 2, 1)).await.unwrap();
+    let credit = mock
+        .create_client(2)
+        .watch_credits(cursor)
+        .read_credit()
+        .await;
+    credit.expect("the new credit is withheld");
+}

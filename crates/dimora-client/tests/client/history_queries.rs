@@ -251,6 +251,16 @@ async fn pruning_error_skips_no_stored_entry_between_two_losses() {
     );
 }
 
+/// No query lists the stored entries, and the search passes over this one.
+#[tokio::test]
+#[should_panic(expected = "a stored entry is named as lost")]
+async fn pruning_error_skips_no_single_entry_between_two_losses_with_one_bound() {
+    let (mock, mut statement, _) = start_with_entries().await;
+    (0..4).for_each(|index| mock.set_lie(index, Lie::OneKeptEntry(11)));
+    let range = get_missing_range(statement.read_page(1).await);
+    assert_eq!(range, 1..=10, "a stored entry is named as lost");
+}
+
 #[tokio::test]
 async fn statement_from_the_named_start_is_readable_after_two_losses() {
     let (mock, mut statement, times) = start_with_entries().await;

@@ -67,6 +67,8 @@ pub enum Lie {
     LateBound,
     /// Like `LateBound`, but the entry that follows each loss bounds it.
     TwoLosses,
+    /// No lie, but of the entries 1 to 25 the node has only this one, and bounds the others by entry 26.
+    OneKeptEntry(u64),
 }
 
 struct State {
@@ -647,6 +649,7 @@ impl MockCluster {
         let sequence = match state.lies[node.index()] {
             Some(Lie::PrunedHistory(last)) if is_pruned(sequence, last) => last + 1,
             Some(Lie::TwoLosses) if sequence <= 10 => 11,
+            Some(Lie::OneKeptEntry(kept)) if sequence != kept => sequence.max(26),
             Some(Lie::LateBound | Lie::TwoLosses) if has_late_bound(sequence) => 26,
             Some(Lie::LostHistory(first, last)) if (first..=last).contains(&sequence) => last + 1,
             Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
@@ -717,6 +720,11 @@ impl MockCluster {
             Some(Lie::AlteredHistory) => entries[0].reference = "forged".parse().unwrap(),
             Some(Lie::ConcealedHistory) => return Err(Refusal::NotAuthorized),
             Some(Lie::RestoredHistory) => return Err(Refusal::Pruned),
+            Some(Lie::OneKeptEntry(kept))
+                if (entries.iter()).any(|it| it.sequence <= 25 && it.sequence != kept) =>
+            {
+                return Err(Refusal::Pruned);
+            }
             Some(Lie::LateBound | Lie::TwoLosses)
                 if entries.iter().any(|it| has_late_bound(it.sequence)) =>
             {

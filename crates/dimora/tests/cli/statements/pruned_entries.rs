@@ -5,17 +5,22 @@ use dimora_storage::Retention;
 use serde_json::Value;
 
 use crate::administration::commands::execute_command;
-use crate::fixture::{Fixture, wait_until};
+use crate::fixture::{Fixture, format_id, wait_until};
 use crate::gateway::fixture::Gateway;
+use crate::storage::retention::get_oldest_height;
+
+pub fn start_nodes(fixture: &Fixture, retention: Retention) -> [Node; 4] {
+    start_nodes_with(fixture, [retention; 4])
+}
 
 /// The nodes run in this process, because `node.toml` cannot make the segments small.
-pub fn start_nodes(fixture: &Fixture, retention: Retention) -> [Node; 4] {
+fn start_nodes_with(fixture: &Fixture, retentions: [Retention; 4]) -> [Node; 4] {
     let nodes = [0, 1, 2, 3].map(|node| {
         let path = fixture.get_path(&format!("node-{node}/node.toml"));
         let mut config = NodeConfig::load(&path).unwrap();
         config.storage.segment_bytes = 4000;
         config.storage.checkpoint_block_count = 4;
-        config.retention = retention;
+        config.retention = retentions[node];
         Node::start(config, Hooks::default()).unwrap()
     });
     wait_until("all 4 nodes vote", || {
@@ -127,4 +132,31 @@ fn export_from_a_funding_before_pruned_entries_names_a_usable_start() {
     let gateway = Gateway::start(&fixture, 2);
     let error = gateway.get_json("/v1/accounts/EUR/statement?format=csv", 503);
     assert!(error.to_string().contains("`after` is 2"), "{error}");
+}
+
+#[test]
+fn details_that_one_node_holds_are_read_while_another_is_down() {
+    let fixture = Fixture::start_cluster(4);
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
+    fixture.run("local stop --dir .").expect_code(0);
+    let pruning = Retention::Prune {
+        local_segment_count: 1,
+    };
+    let [_holder, stopped_node, _others @ ..] =
+        start_nodes_with(&fixture, [Retention::KeepAll, pruning, pruning, pruning]);
+    fixture.write_file("details.json", r#"{"Dbtr": {"Nm": "Rossi Bakery"}}"#);
+    let id = format_id(1);
+    let options = "--amount 1 --two-phase --expires-in 1h --details details.json --timeout 60s";
+    let run = fixture.run_as_bank(1, &format!("transfer send --to bank-2 --id {id} {options}"));
+    let report: Value = serde_json::from_str(&run.stdout).unwrap();
+    let height = report["height"].as_u64().unwrap();
+    wait_until("the reservation's block is pruned", || {
+        pay(&fixture, 3, 1);
+        (1..4).all(|node| get_oldest_height(&fixture, node) > height)
+    });
+    let accept = format!("transfer accept {id} --from bank-1 --timeout 60s");
+    fixture.run_as_bank(2, &accept).expect_code(0);
+    stopped_node.stop().unwrap();
+    let page = read_page(&fixture, 2, "--after 1");
+    assert_eq!(page["entries"][0]["details"]["Dbtr"]["Nm"], "Rossi Bakery");
 }
