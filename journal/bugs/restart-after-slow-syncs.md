@@ -17,7 +17,7 @@
 
 **Test.** `slow_clusters::voters_that_restart_after_slow_syncs_replace_no_primary`. Without the fix, each of its three cases ends under `lag`. Seeds 403000 to 405999 pass with the fix.
 
-## Open: beside a hostile node
+## Beside a hostile node
 
 **Found by** a model, with 4 real processes. One node hid its master votes, accused and kept running, and the primary's two correct peers restarted. A correct primary was replaced in 7 of 8 runs, and two within 27 s in 3, against P4.
 
@@ -37,6 +37,10 @@ In all rows but the first, syncs stay at 2.1, 3 or 4 s, the restart or pause com
 
 Both thresholds remove the replacements, but let a hostile node end a correct primary's view beside one correct node's restart, and a resignation has no cooldown. Uptimes cannot tell the two cases apart: in each, two peers announce a restart, and the third has not yet prepared.
 
-**Test.** `slow_clusters::voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` is expected to fail. Its assertion holds with either threshold.
+**Fix.** The disks can tell them apart. The restarted voters complain only if the cluster is fast again, and then a third peer that had admitted the proposal would have prepared it. So once f+1 responsive peers have restarted, the primary's allowance follows the current excess latency, which is all that those voters know, instead of the worst one. On disks that stay slow nothing changes.
 
-**Without a hostile node.** The same model showed it on real nodes with a peer that recovers from an empty disk (two replacements within 25 s, in 5 of 5 runs with syncs of 2.7 to 3 s), and with a peer whose round trip is 2 to 4 s (one replacement in 4 of 4 runs). Both count as peers that will prepare. Leaving out recovering peers was not attempted, and would not cover the other two cases.
+**Cost.** The view still ends, by a resignation.
+
+**Tests.** `restarts::voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_no_primary`, which was expected to fail with a limit of one replacement, and its twin for a distant node. `restarts::hostile_node_that_restarts_with_a_correct_one_on_slow_disks_ends_no_view` holds the case that rejected the two thresholds.
+
+**Without a hostile node.** The same model showed it on real nodes with a peer that recovers from an empty disk (two replacements within 25 s, in 5 of 5 runs with syncs of 2.7 to 3 s), and with a peer whose round trip is 2 to 4 s (one replacement in 4 of 4 runs). Both count as peers that will prepare. The fix does not depend on why the third peer is late.

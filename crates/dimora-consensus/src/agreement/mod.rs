@@ -34,6 +34,7 @@ use accepted_times::AcceptedTimes;
 pub use instance::{Instance, ProposalStore};
 pub use proposer::ProposalPacing;
 use proposer::Proposer;
+pub use time::ExcessLatency;
 
 pub struct Agreement {
     instances: Vec<Instance>,

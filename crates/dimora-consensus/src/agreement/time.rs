@@ -12,6 +12,14 @@ use super::Agreement;
 use crate::environment::Environment;
 use crate::peers::{Clocks, Peers};
 
+/// By how much the quorum's latency exceeds what the fixed limits assume.
+#[derive(Clone, Copy, Debug)]
+pub struct ExcessLatency {
+    /// The greatest since the certificate of the oldest uncommitted batch.
+    pub worst: Duration,
+    pub current: Duration,
+}
+
 impl Agreement {
     /// A proposal leaves only after a sync, but its digest is announced at once. That proves when the
     /// time and the cut were chosen, so a sync that is unexpectedly slow does not outdate them.
@@ -32,7 +40,7 @@ impl Agreement {
     pub fn find_stale_proposal(
         &self,
         env: &Environment,
-        excess_latency: Duration,
+        excess_latency: ExcessLatency,
         peers: &Peers,
     ) -> Option<ResignationReason> {
         let clocks = peers.read_clocks(env);
@@ -82,18 +90,24 @@ fn compute_prepare_allowance(
     env: &Environment,
     time: Timestamp,
     clocks: &Clocks,
-    excess_latency: Duration,
+    excess_latency: ExcessLatency,
     peers: &Peers,
 ) -> Duration {
     let current_time = clocks.choose_proposal_time().unwrap_or(time);
     let age = current_time.duration_since(time);
-    let peer_count = (peers.get_responsive(env.uptime()))
-        .filter(|(_, progress)| Duration::from_millis(progress.uptime_ms) >= age)
-        .count();
+    let (running_peers, restarted_peers): (Vec<_>, Vec<_>) = (peers.get_responsive(env.uptime()))
+        .partition(|(_, progress)| Duration::from_millis(progress.uptime_ms) >= age);
+    let max_faulty = env.committee.max_faulty();
     // This node supplies one of the f+1 prepares.
-    if peer_count < env.committee.max_faulty() {
+    if running_peers.len() < max_faulty {
         return Duration::ZERO;
     }
+    // Beside f+1 restarts, the running peers that remain may never prepare. The restarted ones know only the
+    // current latency, and replace this node once it has taken longer than that explains.
+    let excess = match restarted_peers.len() > max_faulty {
+        true => excess_latency.current.min(excess_latency.worst),
+        false => excess_latency.worst,
+    };
     // The excess covers two syncs of a voter, and the proposal has waited for one of this node.
-    excess_latency * 3 / 2
+    excess * 3 / 2
 }

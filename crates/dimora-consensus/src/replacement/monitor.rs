@@ -46,7 +46,7 @@ impl Replacement {
         self.resign_if_chain_is_unprovable(env, agreement, lanes, outbox);
         self.leave_barred_view(env, agreement, outbox);
         self.proofs.repeat_proof(env, agreement.get_view(), outbox);
-        self.resign_if_proposal_is_stale(env, agreement, peers, outbox);
+        self.resign_if_proposal_is_stale(env, conditions.latencies, agreement, peers, outbox);
     }
 
     /// Polls the watchdog, and complains for as long as it has a finding.

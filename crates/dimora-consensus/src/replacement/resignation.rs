@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use dimora_types::{ForcedResignation, Height, Proof, Resignation, ResignationReason};
+use dimora_watchdog::Latencies;
 
 use super::Replacement;
-use crate::agreement::{Agreement, Instance};
+use crate::agreement::{Agreement, ExcessLatency, Instance};
 use crate::environment::Environment;
 use crate::lanes::Lanes;
 use crate::outbox::Outbox;
@@ -73,15 +74,19 @@ impl Replacement {
     pub(super) fn resign_if_proposal_is_stale(
         &mut self,
         env: &Environment,
+        latencies: Latencies,
         agreement: &mut Agreement,
         peers: &Peers,
         outbox: &mut Outbox,
     ) {
         let is_leading =
             agreement.master().primary() == env.node && env.is_voting() && env.has_quorum;
+        let excess_latency = ExcessLatency {
+            worst: self.get_excess_latency(),
+            current: latencies.get_round_allowance(1),
+        };
         if is_leading
-            && let Some(reason) =
-                agreement.find_stale_proposal(env, self.get_excess_latency(), peers)
+            && let Some(reason) = agreement.find_stale_proposal(env, excess_latency, peers)
         {
             self.resign_with_reason(env, reason, agreement, outbox);
         }

@@ -6,7 +6,7 @@ use dimora_sim::adversary::BehaviorSpec;
 use dimora_sim::{CrashKind, DiskDamage, Fault, Load, Simulation, Violation};
 use dimora_types::{NodeId, Rule, View};
 
-use super::fixture::{list_nodes, start_cluster_in_cooldown, start_steady_load};
+use super::fixture::{list_nodes, slow_all_disks, start_cluster_in_cooldown, start_steady_load};
 use crate::support::*;
 
 const MAX_WAIT: Duration = from_s(5);
@@ -148,46 +148,84 @@ fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {
     Ok(())
 }
 
-/// The hostile node has not restarted, so the primary waits for its prepare, which it hides.
-#[test]
-#[should_panic(expected = "correct primaries are replaced beside a hostile node")]
-fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary() {
-    // It depends on the phase of the syncs at the restart.
-    for slow_duration_ms in [8400, 8200, 8500, 8600] {
-        check_restarts_beside_a_hostile_node(from_ms(slow_duration_ms));
+/// The node that runs on while the primary's other peers restart, and that supplies no prepare in time.
+const RUNNING_NODE: NodeId = NodeId(3);
+
+fn start_hiding_votes(simulation: &mut Simulation) {
+    for behavior in [BehaviorSpec::FavorBackups, BehaviorSpec::Accuse] {
+        let node = RUNNING_NODE;
+        simulation.start_fault(Fault::Hostile { node, behavior });
     }
 }
 
-fn check_restarts_beside_a_hostile_node(slow_duration: std::time::Duration) {
-    let mut simulation = start_steady_load(4).unwrap();
-    let (nodes, hostile_node, delay) = (list_nodes(&simulation), NodeId(3), from_s(3));
-    for behavior in [BehaviorSpec::FavorBackups, BehaviorSpec::Accuse] {
-        let node = hostile_node;
-        simulation.start_fault(Fault::Hostile { node, behavior });
-    }
-    for _ in 0..3 {
-        if simulation.get_master_primary() == hostile_node {
-            break;
+fn start_distant_route(simulation: &mut Simulation) {
+    let nodes = list_nodes(simulation);
+    simulation.start_fault(build_link_delay(&[RUNNING_NODE], &nodes, 1500));
+    simulation.start_fault(build_link_delay(&nodes, &[RUNNING_NODE], 1500));
+}
+
+/// Three times, all syncs take 3 s, and the other two peers restart just before they are fast again.
+fn check_restarts_after_slow_syncs(start_fault: fn(&mut Simulation)) -> TestResult {
+    // It depends on the phase of the syncs at the restart.
+    for slow_duration_ms in [8400, 8200, 8500, 8600] {
+        let mut simulation = start_steady_load(4)?;
+        let (nodes, delay) = (list_nodes(&simulation), from_s(3));
+        start_fault(&mut simulation);
+        for _ in 0..3 {
+            if simulation.get_master_primary() == RUNNING_NODE {
+                break;
+            }
+            let faults: Vec<_> = (nodes.iter())
+                .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
+                .collect();
+            simulation.run_for(from_ms(slow_duration_ms))?;
+            let running_nodes = [simulation.get_master_primary(), RUNNING_NODE];
+            for &node in nodes.iter().filter(|node| !running_nodes.contains(node)) {
+                simulation.restart_node(node, CrashKind::Kill, from_ms(400));
+            }
+            simulation.run_for(from_ms(300))?;
+            for fault in faults {
+                simulation.stop_fault(fault);
+            }
+            simulation.run_for(from_s(13))?;
         }
-        let faults: Vec<_> = (nodes.iter())
-            .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
+        let replacements: Vec<_> = (simulation.record().replacements.iter())
+            .filter(|it| it.old_primary != RUNNING_NODE && it.rule != Some(Rule::Resignation))
             .collect();
-        simulation.run_for(slow_duration).unwrap();
-        let running_nodes = [simulation.get_master_primary(), hostile_node];
-        for &node in nodes.iter().filter(|node| !running_nodes.contains(node)) {
-            simulation.restart_node(node, CrashKind::Kill, from_ms(400));
-        }
-        simulation.run_for(from_ms(300)).unwrap();
-        for fault in faults {
-            simulation.stop_fault(fault);
-        }
-        simulation.run_for(from_s(13)).unwrap();
+        assert!(
+            replacements.is_empty(),
+            "slow_duration_ms {slow_duration_ms}: correct primaries are replaced: {replacements:?}"
+        );
     }
-    let replacements: Vec<_> = (simulation.record().replacements.iter())
-        .filter(|it| it.old_primary != hostile_node && it.rule != Some(Rule::Resignation))
-        .collect();
-    assert!(
-        replacements.len() <= 1,
-        "correct primaries are replaced beside a hostile node: {replacements:?}"
-    );
+    Ok(())
+}
+
+#[test]
+fn voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_no_primary() -> TestResult {
+    check_restarts_after_slow_syncs(start_hiding_votes)
+}
+
+#[test]
+fn voters_that_restart_after_slow_syncs_beside_a_distant_node_replace_no_primary() -> TestResult {
+    check_restarts_after_slow_syncs(start_distant_route)
+}
+
+/// The third peer has admitted the proposal, and its prepare waits for its disk.
+#[test]
+fn hostile_node_that_restarts_with_a_correct_one_on_slow_disks_ends_no_view() -> TestResult {
+    for delay_ms in [2100, 3000, 4000] {
+        for restart_ms in [6400, 20_000] {
+            let mut simulation = start_steady_load(4)?;
+            start_hiding_votes(&mut simulation);
+            slow_all_disks(&mut simulation, delay_ms);
+            simulation.run_for(from_ms(restart_ms))?;
+            for node in [NodeId(2), RUNNING_NODE] {
+                simulation.restart_node(node, CrashKind::Kill, from_ms(400));
+            }
+            simulation.run_for(from_s(30))?;
+            let case = format!("delay_ms {delay_ms}, restart_ms {restart_ms}");
+            assert_eq!(list_rules(&simulation), [], "{case}");
+        }
+    }
+    Ok(())
 }
