@@ -32,3 +32,16 @@ A *sudden* onset of slow syncs still ended views (`sudden-slow-syncs.md`).
 **Cost.** 112 bytes per announcement at 13 nodes, and peer wire version 3. In a slow cluster a hostile primary can add twice the excess latency unnoticed. After a crashed primary's replacement, the cooldown's limits apply for 10 minutes.
 
 **Tests.** `slow_clusters::slow_disks_replace_no_primary_and_no_successor`, `censoring_primary_on_slow_disks_is_replaced_once`, `disks_with_syncs_of_six_seconds_end_at_most_one_view`, `successor_on_very_slow_disks_stays_also_when_they_recover`, `liveness::limits_grow_with_the_latency_of_the_quorum_but_not_beyond_those_of_p3`.
+
+## Open: a slow primary on syncs of over 3 s
+
+These are simulated with 4 nodes and one seed, in seconds from the primary's first omission, outside and in the cooldown. P3 allows 30.
+
+| syncs | first vote, at 0.6x | next view, at 0.6x | next view, at 0.79x |
+|---|---|---|---|
+| 3 s | 15, 16 | 20, 20 | 17, 17 |
+| 4 s | 19, 20 | 26, 26 | 22, 22 |
+| 6 s | 21, 28 | 32, 38 | 32, 32 |
+| 9 s | 39, 40 | 56, 56 | 47, 47 |
+
+The vote for the next view must be durable, which takes up to two syncs whatever the rule. The other three to four pass before `lag` has two proposals to compare. No fix was attempted, and it is not shown that none exists. `slow_primaries::slow_primary_is_replaced_in_time_although_every_sync_takes_six_seconds` is expected to fail.

@@ -85,3 +85,41 @@ fn false_sync_times_of_f_nodes_cause_no_handover() -> TestResult {
     assert_eq!(list_rules(&simulation), []);
     Ok(())
 }
+
+/// Its group commits and its executor keep up, and no request is 5 s late.
+#[test]
+#[should_panic(expected = "starved primaries are replaced")]
+fn primaries_that_are_starved_in_turn_are_replaced_at_most_once() {
+    let mut simulation = start_steady_load(4).unwrap();
+    for _ in 0..2 {
+        let (node, delay) = (simulation.get_master_primary(), from_ms(1500));
+        simulation.start_fault(Fault::SlowCpu { node, delay });
+        simulation.run_for(from_s(10)).unwrap();
+        simulation.heal_benign_faults();
+        simulation.run_for(from_s(5)).unwrap();
+    }
+    let rules = list_rules(&simulation);
+    assert!(
+        rules.len() <= 1,
+        "starved primaries are replaced: {rules:?}"
+    );
+}
+
+/// A handover stalls ordering like a replacement, and starts no cooldown.
+#[test]
+#[should_panic(expected = "two views of correct primaries end")]
+fn handover_and_a_pause_of_the_successor_end_at_most_one_view() {
+    let mut simulation = start_steady_load(4).unwrap();
+    slow_disks(&mut simulation, &[0], 70);
+    simulation.run_for(from_s(3)).unwrap();
+    assert_eq!(list_rules(&simulation), [Some(Rule::Handover)]);
+    simulation.heal_benign_faults();
+    let node = simulation.get_master_primary();
+    simulation.start_fault(Fault::Pause { node });
+    simulation.run_for(from_s(2)).unwrap();
+    let rules = list_rules(&simulation);
+    assert!(
+        rules.len() <= 1,
+        "two views of correct primaries end: {rules:?}"
+    );
+}

@@ -124,6 +124,29 @@ fn slow_primary_is_replaced_in_time_although_every_sync_takes_three_seconds() ->
     Ok(())
 }
 
+/// The complaints follow after over three syncs, and the votes for the next view take two more.
+#[test]
+#[should_panic(expected = "a slow primary outlasts 30 s")]
+fn slow_primary_is_replaced_in_time_although_every_sync_takes_six_seconds() {
+    let mut simulation = start_coarse_cluster(4, 10.0).unwrap();
+    start_cooldown(&mut simulation).unwrap();
+    slow_all_disks(&mut simulation, 6000);
+    simulation.run_for(from_s(70)).unwrap();
+    let (view, started_at) = (simulation.get_view(), simulation.now());
+    let node = simulation.get_master_primary();
+    let behavior = BehaviorSpec::Throttle { ratio: 0.6 };
+    simulation.start_fault(Fault::Hostile { node, behavior });
+    let filter = DropInputs(|it| matches!(it, PeerMessage::Complaint { .. }));
+    add_behavior(&simulation, node, filter);
+    let is_replaced = simulation.run_until(from_s(60), |it| it.get_view() > view);
+    assert!(is_replaced.unwrap());
+    let duration = simulation.now() - started_at;
+    assert!(
+        duration <= from_s(10) + P3_TIMEOUT,
+        "a slow primary outlasts 30 s: {duration:?}"
+    );
+}
+
 /// Syncs take 1.5 s for 3.4 s of every 5 s. This is the pattern under which such a primary lasts longest.
 #[test]
 fn primary_just_below_the_limit_is_replaced_in_time_although_most_syncs_are_slow() -> TestResult {
