@@ -22,12 +22,19 @@ pub const LAG: LagLimits = LagLimits {
     leak_divisor: 50,
 };
 
-/// Tolerates a pause of 3 s every 30 s.
+/// Tolerates a stall of 3 s every 30 s.
 pub const LAG_IN_COOLDOWN: LagLimits = LagLimits {
     margin: Duration::from_millis(1000),
     budget: Duration::from_millis(2300),
     catch_up_budget: Duration::from_secs(1),
     leak_divisor: 8,
+};
+
+/// Replaces `LAG_IN_COOLDOWN` once the primary has been unresponsive while it lagged, until that late time has
+/// leaked. One pause and its catch-up may then last as long as P3 allows. The limit on a lasting lag is the same.
+pub const LAG_AFTER_PAUSE: LagLimits = LagLimits {
+    budget: REQUEST_AGE.saturating_sub(LAG_IN_COOLDOWN.margin),
+    ..LAG_IN_COOLDOWN
 };
 
 /// The longest time from a certificate to the master's commit under a lasting lag that the cooldown tolerates.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::conditions::Latencies;
+use crate::limits::{LAG_AFTER_PAUSE, LAG_IN_COOLDOWN, LagLimits};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Observation {
@@ -30,6 +31,8 @@ pub struct Delays {
     pub late_time: Duration,
     /// The same for `LAG_IN_COOLDOWN`.
     pub very_late_time: Duration,
+    /// Set if the primary was unresponsive during a part of `very_late_time`.
+    pub has_paused: bool,
     /// The greatest lasting overtake of a batch since the last poll, beyond two slow rounds.
     pub overtake: Duration,
     /// The same for a bank that is overtaken repeatedly.
@@ -42,6 +45,16 @@ pub struct Delays {
     pub is_throughput_low: bool,
     /// The time since the certificate of the oldest batch that the master has not committed.
     pub uncommitted_age: Duration,
+}
+
+impl Delays {
+    /// Returns the limits of `very_late_time`.
+    pub fn select_long_lag_limits(&self) -> LagLimits {
+        match self.has_paused {
+            true => LAG_AFTER_PAUSE,
+            false => LAG_IN_COOLDOWN,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

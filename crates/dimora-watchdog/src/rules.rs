@@ -9,8 +9,8 @@ use dimora_types::Rule;
 
 use crate::limits::{
     BANK_OVERTAKE, CATCH_UP_LAG, COMMIT_ROUND_COUNT, COMMIT_SYNC_COUNT, DEADLINE,
-    DEADLINE_IN_COOLDOWN, DISCONNECTION, DISCONNECTION_IN_COOLDOWN, LAG, LAG_IN_COOLDOWN,
-    MAX_NEW_VIEW_TIMEOUT, ONSET_ALLOWANCE, OVERTAKE, PROPOSAL_ROUND_COUNT, REQUEST_AGE, SLOW_SYNC,
+    DEADLINE_IN_COOLDOWN, DISCONNECTION, DISCONNECTION_IN_COOLDOWN, LAG, MAX_NEW_VIEW_TIMEOUT,
+    ONSET_ALLOWANCE, OVERTAKE, PROPOSAL_ROUND_COUNT, REQUEST_AGE, SLOW_SYNC,
     SUSPENDED_NEW_VIEW_TIMEOUT,
 };
 use crate::observation::Observation;
@@ -53,9 +53,10 @@ fn check_limit(measured: Duration, limit: Duration) -> Option<Duration> {
 }
 
 fn judge_long_lag(observation: &Observation) -> Option<Duration> {
-    let mut budget = LAG_IN_COOLDOWN.budget;
+    let limits = observation.delays.select_long_lag_limits();
+    let mut budget = limits.budget;
     if observation.delays.lag < CATCH_UP_LAG {
-        budget += LAG_IN_COOLDOWN.catch_up_budget;
+        budget += limits.catch_up_budget;
     }
     check_limit(observation.delays.very_late_time, budget)
 }

@@ -7,8 +7,8 @@ use dimora_ledger::testing::derive_test_key;
 use dimora_types::{BankId, NodeId, Submitter, Timestamp};
 
 use super::host::{Host, HostConditions, Task};
-use super::messaging::CONNECTION_TIMEOUT;
-use super::{ActiveFault, Simulation};
+use super::messaging::{CONNECTION_TIMEOUT, PAUSED_CONNECTION_TIMEOUT};
+use super::{ActiveFault, Simulation, Step};
 use crate::adversary::coalition::{CoalitionSpec, Strategy};
 use crate::adversary::{BehaviorId, BehaviorSpec, Collusion};
 use crate::fault::{CrashKind, Fault, FaultId};
@@ -170,7 +170,10 @@ impl Simulation {
             .filter(|node| !were_silent.contains(node))
         {
             let host = &mut self.hosts[node.index()];
-            if host.process.is_some() {
+            if host.process.is_some() && host.conditions.is_paused {
+                host.appears_alive_until = self.now + PAUSED_CONNECTION_TIMEOUT;
+                (self.queue).push(host.appears_alive_until, Step::UpdateConnections);
+            } else if host.process.is_some() {
                 host.appears_alive_until = self.now + CONNECTION_TIMEOUT;
             }
         }

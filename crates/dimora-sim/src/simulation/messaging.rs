@@ -14,6 +14,8 @@ use crate::violation::{CheckResult, require};
 
 /// How long a silent connection stays open.
 pub(super) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for a paused process, whose host still acknowledges packets. It equals a real node's timeout.
+pub(super) const PAUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The share of the messages of correct nodes that are encoded and decoded on the way.
 const ENCODING_PROBABILITY: f64 = 0.02;
 

@@ -8,6 +8,10 @@ use crate::limits::LagLimits;
 pub struct LateTime(Duration);
 
 impl LateTime {
+    pub fn is_zero(&self) -> bool {
+        self.0.is_zero()
+    }
+
     /// Returns the accumulated time, or 0 if `lag` is within the margin now.
     pub fn record_sample(
         &mut self,

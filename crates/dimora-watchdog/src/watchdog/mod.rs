@@ -43,6 +43,8 @@ pub struct Watchdog {
     proposal_delays: Delays,
     late_time: LateTime,
     very_late_time: LateTime,
+    /// See [`Delays::has_paused`].
+    has_paused: bool,
     throughput: Throughput,
     takeovers: Takeovers,
     reachability: Reachability,
@@ -79,6 +81,7 @@ impl Watchdog {
             suspects: Suspects::default(),
             late_time: LateTime::default(),
             very_late_time: LateTime::default(),
+            has_paused: false,
             throughput: Throughput::new(committee.instance_count(), heights),
             takeovers: Takeovers::new(committee.weak_quorum()),
             reachability: Reachability::new(now),
@@ -217,6 +220,7 @@ impl Watchdog {
         self.view_entered_at = time;
         self.late_time = LateTime::default();
         self.very_late_time = LateTime::default();
+        self.has_paused = false;
         self.banks.reset_view();
         self.suspects = Suspects::default();
     }

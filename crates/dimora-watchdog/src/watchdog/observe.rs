@@ -6,7 +6,7 @@ use dimora_types::{BatchBanks, NodeId};
 
 use super::Watchdog;
 use crate::conditions::Conditions;
-use crate::limits::{LAG, LAG_IN_COOLDOWN, PROPOSAL_ROUND_COUNT, SLOW_SYNC};
+use crate::limits::{LAG, PROPOSAL_ROUND_COUNT, SLOW_SYNC};
 use crate::measurements::late_time::LateTime;
 use crate::observation::{Delays, Observation};
 use crate::suspects::Hold;
@@ -48,6 +48,8 @@ impl Watchdog {
         let mut takeover = (self.takeovers).measure_progress(&conditions, backup_time, time);
         let mut delays = Delays::default();
         if takeover.is_none() {
+            self.has_paused = !self.very_late_time.is_zero()
+                && (self.has_paused || !conditions.is_primary_responsive);
             delays = self.measure_delays(elapsed, time, is_in_cooldown);
             delays.uncommitted_age = uncommitted_age;
         }
@@ -106,8 +108,9 @@ impl Watchdog {
         delays.commit_lag = delays.commit_lag.min(backup_time);
 
         delays.lag = self.measure_lag(time);
-        delays.very_late_time =
-            (self.very_late_time).record_sample(&LAG_IN_COOLDOWN, delays.lag, elapsed);
+        delays.has_paused = self.has_paused;
+        let limits = delays.select_long_lag_limits();
+        delays.very_late_time = (self.very_late_time).record_sample(&limits, delays.lag, elapsed);
         // A stall that the cooldown tolerates must not count against the budget that follows it.
         if is_in_cooldown {
             self.late_time = LateTime::default();

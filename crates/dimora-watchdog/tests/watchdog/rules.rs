@@ -244,3 +244,28 @@ fn stalls_of_two_seconds_in_a_row_add_up_in_the_cooldown() {
     let finding = observer.run(10_000, pause_periodically(1900, 2000));
     assert_eq!(finding.unwrap().1.rule, Rule::Lag);
 }
+
+/// Makes the primary unresponsive for `pause_ms`, in which it proposes nothing.
+fn pause_primary(observer: &mut Observer, pause_ms: u64) {
+    observer.conditions.is_primary_responsive = false;
+    assert_eq!(observer.run(pause_ms, propose_nothing), None);
+    observer.conditions.is_primary_responsive = true;
+}
+
+#[test]
+fn pause_does_not_raise_the_limit_on_a_lasting_lag() {
+    let mut observer = create_observer_in_cooldown();
+    pause_primary(&mut observer, 4900);
+    assert_eq!(observer.run(100, propose_all), None);
+    let finding = observer.run(6000, pause_periodically(1900, 2000));
+    assert_eq!(finding.unwrap().1.rule, Rule::Lag);
+}
+
+#[test]
+fn longer_budget_of_a_pause_ends_with_its_late_time() {
+    let mut observer = create_observer_in_cooldown();
+    pause_primary(&mut observer, 4900);
+    assert_eq!(observer.run(35_000, propose_all), None);
+    let finding = observer.run(3600, propose_nothing);
+    assert_eq!(finding.unwrap().1.rule, Rule::Lag);
+}
