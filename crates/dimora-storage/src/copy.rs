@@ -64,6 +64,7 @@ impl LedgerCopy {
                 _ => tolerate_damage(StoredHistory::read(&directory))?.flatten(),
             };
             let log = Arc::new(LogReader::open(directory.clone(), options.archive.clone())?);
+            log.select_archived_segments()?;
             log.split_at_gaps()?;
             // The node may prune while the caller reads.
             log.pin_segments(log.list_segments())?;

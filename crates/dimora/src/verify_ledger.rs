@@ -143,6 +143,7 @@ fn build_json(report: &LedgerReport) -> Value {
             .collect::<Vec<_>>(),
         "uncertified_block_count": report.uncertified_block_count,
         "uncertified_transfer_count": report.transfer_count - report.certified_transfer_count,
+        "rolled_back_block_count": report.rolled_back_block_count,
         "is_checkpoint_unconfirmed": report.is_checkpoint_unconfirmed,
         "completeness": report.completeness,
         "torn_tail_bytes": report.torn_tail_bytes,
@@ -171,6 +172,15 @@ fn format_report(report: &LedgerReport) -> Result<String> {
             report.last_height + 1 - report.uncertified_block_count,
             report.last_height,
             report.transfer_count - report.certified_transfer_count
+        )?;
+    }
+    if report.rolled_back_block_count > 0 {
+        write!(
+            text,
+            "\nBlocks {} to {} were rolled back by a resumption, and a restore cuts them. They and the \
+             account history were not checked.",
+            report.last_height + 1,
+            report.last_height + report.rolled_back_block_count
         )?;
     }
     if report.first_height > 1 {

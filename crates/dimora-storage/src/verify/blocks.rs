@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    Block, BlockCertificate, ChainError, ClusterFile, Digest, Height, SignedProposal, admit_block,
-    admit_certificate, admit_proposal,
+    Block, BlockCertificate, ChainError, ClusterFile, Committee, Digest, Height, SignedProposal,
+    admit_block, admit_certificate, admit_proposal,
 };
 use rayon::prelude::*;
 
@@ -140,4 +140,23 @@ pub(crate) fn find_certificate(
         }
     }
     Ok((None, claimed_height))
+}
+
+/// Counts the last blocks of `log` from the first that an earlier era has ordered and a later one has rolled back.
+pub(super) fn count_rolled_back_blocks(log: &LogReader, committee: &Committee) -> Result<u64> {
+    let mut block_count = 0;
+    for height in (log.get_first_height()..=log.get_last_height()).rev() {
+        let proposal = log.find_block(height)?.record.proposal;
+        let is_rolled_back = |era_index| {
+            committee
+                .find_rollback(era_index, height, &proposal.digest())
+                .is_some()
+                && proposal.is_authentic(&committee.at_era(era_index).with_all_keys())
+        };
+        if !(0..committee.eras().len()).any(is_rolled_back) {
+            break;
+        }
+        block_count += 1;
+    }
+    Ok(block_count)
 }

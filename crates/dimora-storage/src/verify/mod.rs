@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use blocks::count_rolled_back_blocks;
 pub(crate) use blocks::{BlockGroups, find_certificate};
 use dimora_ledger::Ledger;
 use dimora_types::{Block, BlockHeader, ClusterFile, Digest, Height, admit_certificate};
@@ -68,6 +69,9 @@ pub struct LedgerReport {
     /// The blocks after it. Their signatures are valid, but nothing shows that they were committed.
     /// They count in every field whose name does not start with `certified`.
     pub uncertified_block_count: u64,
+    /// The blocks after `last_height`, which an earlier era has ordered and a resumption has rolled back. No other
+    /// field counts them. If there are any, the history and a checkpoint among them are not checked.
+    pub rolled_back_block_count: u64,
     pub certified_request_count: u64,
     pub certified_transfer_count: u64,
     /// The result of the block at `certified_height`.
@@ -130,15 +134,18 @@ pub fn verify_ledger(
     }
     let certified_header = find_certificate(&log, cluster)?.0.map(|it| it.header);
     let certified_height = certified_header.map_or(0, |header| header.height);
-    let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
+    let first_height = log.get_first_height();
+    let rolled_back_block_count = count_rolled_back_blocks(&log, cluster.committee())?;
+    let last_height = log.get_last_height() - rolled_back_block_count;
+    let history = history.filter(|_| rolled_back_block_count == 0);
     // A node's own first blocks may still wait for their certificate.
     if certified_header.is_none() && last_height > 0 && completeness != Completeness::NotABackup {
         return Err(VerifyError::NoCertificate);
     }
     let snapshot = state.as_ref().map(|state| &state.ledger);
     let checkpoint_height = snapshot.map_or(0, Ledger::height);
-    if checkpoint_height > last_height {
-        return Err(StorageError::MissingBlock(last_height + 1).into());
+    if checkpoint_height > log.get_last_height() {
+        return Err(StorageError::MissingBlock(log.get_last_height() + 1).into());
     }
     let is_whole = first_height == 1;
     let mut report = LedgerReport {
@@ -151,6 +158,7 @@ pub fn verify_ledger(
         certified_height,
         certified_header,
         uncertified_block_count: last_height - certified_height.max(first_height - 1),
+        rolled_back_block_count,
         completeness,
         is_checkpoint_unconfirmed: !is_whole
             && checkpoint_height.max(first_height) > certified_height,
@@ -187,7 +195,7 @@ pub fn verify_ledger(
         }
     }
     match (&mut replay, snapshot, &history) {
-        (Some(replay), ..) if is_whole => {
+        (Some(replay), ..) if is_whole && rolled_back_block_count == 0 => {
             compare_records(
                 replay,
                 &directory,

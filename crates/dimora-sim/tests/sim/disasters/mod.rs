@@ -1,5 +1,6 @@
 //! A power loss on all nodes under load, the loss of most disks, and the operators' resumption.
 
+mod copies;
 mod fixture;
 mod records;
 

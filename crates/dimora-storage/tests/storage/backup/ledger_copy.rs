@@ -9,7 +9,7 @@ use dimora_storage::*;
 use dimora_types::*;
 
 use crate::faults::damage::prune_store;
-use crate::script::{Script, certify_header, forge_value};
+use crate::script::{Script, certify_header, forge_value, list_files, read_file};
 
 const CHECKPOINT_HEIGHT: Height = 8;
 const LAST_HEIGHT: Height = 10;
@@ -145,4 +145,36 @@ fn copy_stays_readable_while_its_node_prunes() {
             "block {height}"
         );
     }
+}
+
+/// A resumption leaves the rolled-back segments in the archive.
+#[test]
+fn archived_segments_of_another_chain_are_not_read() {
+    let (script, disk) = (Script::new(30), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let (other_disk, archive) = (
+        Script::generate(30, 40, 3600).write_disk(),
+        SimulatedDisk::default(),
+    );
+    let own_names = list_files(&disk, ".log");
+    for name in list_files(&other_disk, ".log")
+        .iter()
+        .filter(|it| !own_names.contains(it))
+    {
+        let file = archive.create_file(name).unwrap();
+        file.write_at(0, &read_file(&other_disk, name)).unwrap();
+    }
+    assert!(list_files(&archive, ".log")[0] < own_names[own_names.len() - 1]);
+    let options = VerifyOptions {
+        archive: Some(Arc::new(archive)),
+        ..VerifyOptions::default()
+    };
+    let copy = LedgerCopy::open(
+        Arc::new(disk),
+        &script.cluster.file,
+        &options,
+        CopyScope::History,
+        |_| {},
+    );
+    script.check_reads(&copy.unwrap().reader);
 }
