@@ -3,8 +3,8 @@
 use commonware_cryptography::{Hasher as _, Sha256};
 use commonware_parallel::Sequential;
 use dimora_types::{
-    Block, BlockHeader, Digest, MerkleTree, NodeId, Outcome, OutcomeProof, Submitter, Timestamp,
-    hash_outcomes,
+    Block, BlockHeader, Digest, LedgerEvent, MerkleTree, NodeId, Outcome, OutcomeProof,
+    RejectReason, Submitter, Timestamp, TransferStatus, hash_outcomes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,17 +21,29 @@ pub struct ExecutedBlock {
     pub header: BlockHeader,
     /// One per request, in the order of `Block::requests`.
     pub outcomes: Vec<RequestOutcome>,
+    /// The reservations that have expired in this block, which no outcome reports as new.
+    pub expired_count: u64,
     tree: MerkleTree,
 }
 
 impl ExecutedBlock {
-    /// `block` has reached ledger time `time` and `state_hash`, with `outcomes`.
+    /// `block` has reached ledger time `time` and `state_hash`, with `outcomes` and `events`.
     pub(crate) fn new(
         block: &Block,
         time: Timestamp,
         state_hash: Digest,
         outcomes: Vec<Outcome>,
+        events: &[(u32, LedgerEvent)],
     ) -> Self {
+        let is_expiry = |(_, event): &&(u32, LedgerEvent)| {
+            matches!(
+                event,
+                LedgerEvent::ReservationEnd {
+                    status: TransferStatus::Rejected(RejectReason::Expired),
+                    ..
+                }
+            )
+        };
         let requests = block.batches.iter().flat_map(|batch| {
             batch
                 .requests()
@@ -61,6 +73,7 @@ impl ExecutedBlock {
         Self {
             header,
             outcomes: results,
+            expired_count: events.iter().filter(is_expiry).count() as u64,
             tree,
         }
     }

@@ -44,8 +44,14 @@ pub struct Activity {
 }
 
 impl TransferCounts {
-    pub fn from_outcomes<'a>(outcomes: impl Iterator<Item = &'a Outcome>) -> Self {
-        let mut counts = Self::default();
+    pub fn from_outcomes<'a>(
+        outcomes: impl Iterator<Item = &'a Outcome>,
+        expired_count: u64,
+    ) -> Self {
+        let mut counts = Self {
+            rejected: expired_count,
+            ..Self::default()
+        };
         for outcome in outcomes {
             let Outcome::Transfers(results) = outcome else {
                 continue;
@@ -159,7 +165,7 @@ mod tests {
             is_replay: false,
         };
         let outcome = Outcome::Transfers(vec![result; transfer_count]);
-        TransferCounts::from_outcomes([outcome].iter())
+        TransferCounts::from_outcomes([outcome].iter(), 0)
     }
 
     #[test]

@@ -155,7 +155,10 @@ impl ServiceMonitor {
     }
 
     pub fn record_block(&self, block: &ExecutedBlock) {
-        let counts = TransferCounts::from_outcomes(block.outcomes.iter().map(|it| &it.outcome));
+        let counts = TransferCounts::from_outcomes(
+            block.outcomes.iter().map(|it| &it.outcome),
+            block.expired_count,
+        );
         let activity = &mut self.0.lock().activity;
         activity.record_block(block.header.time, counts, Instant::now());
     }

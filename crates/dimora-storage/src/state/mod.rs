@@ -146,7 +146,8 @@ impl State {
                 postings,
                 events,
             } = results;
-            let executed = ExecutedBlock::new(&sealed_block, postings.time, state_hash, outcomes);
+            let executed =
+                ExecutedBlock::new(&sealed_block, postings.time, state_hash, outcomes, &events);
             let posting_count = postings.list_rows().len();
             if posting_count > 0 {
                 history_queue.lock().push(postings);

@@ -95,8 +95,10 @@ function renderState(headline, detail, level) {
  */
 function describeMissingNodes({ role: ownRole, node: ownIndex, nodes }) {
   if (ownRole === "starting") {
-    const reachedCount = nodes.filter(({ role }, index) => role !== null && index !== ownIndex).length;
-    return createValue(`It has reached ${reachedCount} of its ${nodes.length - 1} peers so far.`, false);
+    const unreached = nodes.flatMap(({ role }, index) => (role === null && index !== ownIndex ? [index] : []));
+    const reachedCount = nodes.length - 1 - unreached.length;
+    const names = unreached.length > 0 ? ` Not yet: node ${unreached.join(", ")}.` : "";
+    return createValue(`It has reached ${reachedCount} of its ${nodes.length - 1} peers so far.${names}`, false);
   }
   const roles = [...new Set(nodes.map(({ role }) => role))].filter((role) => role !== "voting");
   const groups = roles.map((role) => {

@@ -202,3 +202,45 @@ fn a_history_prefix_has_all_entries_of_the_requests_that_it_reads() {
     // The script has 12 requests with transfers.
     assert!((2..=12).contains(&slice_count), "{slice_count}");
 }
+
+/// The rate of rejections takes it from here, since no outcome reports it.
+#[test]
+fn executed_block_counts_its_expired_reservations() {
+    let cluster = TestCluster::new(4, 2);
+    let mut store = Store::open(
+        Arc::new(SimulatedDisk::default()),
+        &cluster.file,
+        create_options(),
+    )
+    .unwrap();
+    let time = Timestamp(1_800_000_000_000);
+    let reservation = Transfer {
+        is_two_phase: true,
+        expires_at: Some(Timestamp(time.0 + 1000)),
+        ..Transfer::new(
+            TransferId::from(1),
+            BankId(2),
+            Amount(1),
+            Currency::EUR,
+            time,
+        )
+    };
+    let operation = Operation::Transfers(vec![reservation]);
+    let mut requests = vec![cluster.sign_request(Submitter::Bank(BankId(1)), &operation)];
+    let mut parent = None::<Arc<Block>>;
+    let counts = [0, 2000, 3000].map(|offset_ms| {
+        let (time, requests) = (Timestamp(time.0 + offset_ms), std::mem::take(&mut requests));
+        let block = Arc::new(cluster.build_block(parent.as_deref(), time, requests));
+        let group = GroupCommit {
+            blocks: vec![block.clone()],
+            ..GroupCommit::default()
+        };
+        store.writer.commit(&group).unwrap();
+        store
+            .executor
+            .execute(parent.insert(block))
+            .unwrap()
+            .expired_count
+    });
+    assert_eq!(counts, [0, 1, 0]);
+}
