@@ -8,6 +8,6 @@
 
 **Fix.** A named node deletes a segment only once 2f+1 peers claim it and do not refill, or if the rule releases it for all. The rule still decides what may go, so false claims cannot make it delete more.
 
-**Cost.** A peer that is down since the node's start, or a hostile one, makes it keep its log until 15% of its disk is free.
+**Cost.** A peer that is down since the node's start, or a hostile one, makes it keep its log until its disk is nearly full.
 
 **Tests.** `maintenance::named_node_keeps_the_blocks_that_too_few_peers_hold_while_it_has_space` in `dimora-storage`.

@@ -45,6 +45,15 @@ impl Memtable {
         self.retain_until = self.retain_until.max(retain_until);
     }
 
+    /// Adds the entries of `older` whose keys this memtable lacks.
+    pub fn insert_older(&mut self, older: &Self) {
+        for (hash, entry) in older.sort_entries() {
+            if self.get(hash, entry.key).is_none() {
+                self.insert(hash, entry.key, entry.value, older.retain_until);
+            }
+        }
+    }
+
     /// Returns the entries in the order of a run: by hash, then by key.
     pub fn sort_entries(&self) -> impl Iterator<Item = (u64, Entry<'_>)> {
         let mut slots: Vec<_> = self.slots.iter().copied().collect();

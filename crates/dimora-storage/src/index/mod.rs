@@ -176,8 +176,9 @@ impl Index {
     }
 
     /// Freezes the memtable and drops the runs that expired before `horizon`. The previous flush
-    /// must have been finished.
+    /// must have been finished or aborted.
     pub fn start_flush(&mut self, horizon: u64) -> IndexFlush {
+        assert!(self.frozen.is_none(), "the previous flush is unfinished");
         let successor = self.active.create_successor();
         let memtable = Arc::new(std::mem::replace(&mut self.active, successor));
         self.frozen = Some(memtable.clone());
@@ -185,6 +186,14 @@ impl Index {
             memtable,
             runs: self.run_set.start_flush(horizon),
         }
+    }
+
+    /// Takes back the entries that `flush` has not written, and the runs that it has not removed.
+    pub fn abort_flush(&mut self, flush: IndexFlush) {
+        if let Some(frozen) = self.frozen.take() {
+            self.active.insert_older(&frozen);
+        }
+        (self.run_set).add_obsolete_numbers(flush.runs.obsolete_numbers);
     }
 
     pub fn finish_flush(&mut self, run: Option<Run>) {

@@ -194,6 +194,10 @@ impl RunSet {
         remove_runs(&self.context.directory, &numbers)
     }
 
+    pub fn add_obsolete_numbers(&mut self, numbers: Vec<u64>) {
+        self.obsolete_numbers.extend(numbers);
+    }
+
     pub fn take_obsolete_numbers(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.obsolete_numbers)
     }

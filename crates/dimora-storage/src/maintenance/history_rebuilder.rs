@@ -35,11 +35,9 @@ impl HistoryRebuilder {
 
     pub fn rebuild_history(&mut self) -> Result<bool> {
         let reader = &self.reader;
-        let is_incomplete = reader.is_history_incomplete()
-            || reader.state.history.evidence().is_incomplete()
+        let is_incomplete = reader.lacks_derived_history()
             || self.has_damaged_pages()
-            || reader.headers.has_lost_headers.load(Ordering::Relaxed)
-            || !reader.list_missing_outcomes().is_empty();
+            || reader.headers.has_lost_headers.load(Ordering::Relaxed);
         let can_start = self.is_block_available(1) && reader.log.list_gaps().is_empty();
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.rebuild.take() {

@@ -75,7 +75,7 @@ impl Maintenance {
         }
         reader.state.retention.set_keeps_history(pruner.is_none());
         let claims = Arc::new(SegmentClaims::new(log.list_segments().pop().unwrap_or(0)));
-        let repairer = Repairer::new(reader.clone(), claims.clone());
+        let repairer = Repairer::new(reader.clone(), claims.clone(), unarchived_count);
         let committee = reader.settings.cluster.committee().clone();
         let adopter = Adopter::new(log.clone(), repairer.clone(), committee);
         Ok(Self {

@@ -8,7 +8,7 @@ use dimora_types::{Height, PruningPermission};
 use super::repairer::BACKFILL_RESERVE_BYTES;
 use super::retention::list_excess_segments;
 use super::segment_files::remove_segment;
-use crate::disk::{DiskSpace, LOW_SPACE_PERCENT, check_space};
+use crate::disk::{DiskSpace, check_space};
 use crate::error::Result;
 use crate::layout::{PRUNED_MARKER_NAME, SEGMENT_NAMES};
 use crate::log::ArchiveList;
@@ -80,29 +80,42 @@ impl Pruner {
             ..
         } = &self.reader;
         log.forget_segment(heights.start);
+        let removal = remove_segment(&log.directory, heights.start);
+        // A file that stayed behind later deletions would make the next start see lost blocks.
+        let name = SEGMENT_NAMES.format_name(heights.start);
+        if removal.is_err() && log.directory.contains_file(&name).unwrap_or(true) {
+            log.add_segment(heights.start);
+            return removal.map(|()| false);
+        }
         state.damage.clear_blocks(&(0..heights.end));
         state.retention.set_pruned_below(log.get_first_height());
         headers.prune_files(heights.end)?;
         self.reader.outcomes.prune_files(heights.end)?;
-        remove_segment(&log.directory, heights.start)?;
-        Ok(true)
+        removal.map(|()| true)
     }
 
-    /// The rule counts on 2f+1 other nodes for the blocks that only a named node may delete. One of them may
-    /// still refill, as after a change of the names.
     fn can_delete(&self, heights: &Range<Height>) -> bool {
-        // A refilled log can start one block after its source's.
+        let reader = &self.reader;
+        // The rebuild starts at block 1, which the peers may be deleting too.
+        let awaits_rebuild = reader.log.is_replayable() && reader.lacks_derived_history();
+        // The rule counts on 2f+1 other nodes for the blocks that only a named node may delete. One of them may
+        // still refill, as after a change of the names, and its log can start one block after its source's.
         let is_replicated = self.replicated_height <= heights.start + 1;
-        // A false claim must not fill the disk.
-        let is_nearly_full =
-            |space: DiskSpace| space.available_bytes < space.total_bytes / 100 * LOW_SPACE_PERCENT;
-        let space = || self.reader.log.directory.disk.get_space();
-        let permission =
-            match is_replicated || space().is_ok_and(|it| it.is_some_and(is_nearly_full)) {
-                true => self.permission,
-                false => self.permission.restrict_to_all_nodes(),
-            };
+        let permission = match (awaits_rebuild, is_replicated) {
+            (false, true) => self.permission,
+            // Neither a false claim nor a slow rebuild may fill the disk.
+            _ if self.is_disk_nearly_full() => self.permission,
+            (false, false) => self.permission.restrict_to_all_nodes(),
+            (true, _) => return false,
+        };
         self.is_released(permission, heights.end, 0)
+    }
+
+    fn is_disk_nearly_full(&self) -> bool {
+        let segment_bytes = self.reader.settings.options.segment_bytes;
+        let local_bytes = segment_bytes.saturating_mul(self.local_segment_count as u64);
+        let reserve_bytes = local_bytes.max(BACKFILL_RESERVE_BYTES);
+        check_space(&*self.reader.log.directory.disk, 0, Some(reserve_bytes)).is_err()
     }
 
     /// Returns true if `permission` covers the blocks below `end_height`, for a log that is `slack_bytes` larger.

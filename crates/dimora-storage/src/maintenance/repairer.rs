@@ -12,14 +12,16 @@ use dimora_types::{ChainError, Committee, Height, SignedProposal, Tip, admit_pro
 use super::claims::SegmentClaims;
 use super::pruner::set_pruned_marker;
 use super::repair_source::{RepairError, RepairSource, fetch_block};
+use super::retention::list_excess_segments;
 use super::scrubber::DEFAULT_GAP_BLOCK_COUNT;
 use super::segment_files::{install_segment, remove_temporary_segment};
 use crate::directory::DataDirectory;
 use crate::disk::check_space;
+use crate::error::StorageError;
 use crate::log::LogAppender;
 use crate::reader::Reader;
 
-/// A node that prunes stops fetching older blocks before less than this is free.
+/// A node stops fetching older blocks before less than this is free.
 pub(super) const BACKFILL_RESERVE_BYTES: u64 = 4 << 30;
 
 /// Unconfirmed certificates that are at most this far apart share a range, which keeps their list short.
@@ -34,14 +36,21 @@ pub(super) struct Repairer {
     claims: Arc<SegmentClaims>,
     /// If set, a repair ends with [`RepairError::Oversized`] instead of writing a large segment.
     refuses_large_segments: bool,
+    /// The segments that stay in the data directory, if the node archives the others.
+    local_segment_count: Option<usize>,
 }
 
 impl Repairer {
-    pub fn new(reader: Reader, claims: Arc<SegmentClaims>) -> Self {
+    pub fn new(
+        reader: Reader,
+        claims: Arc<SegmentClaims>,
+        local_segment_count: Option<usize>,
+    ) -> Self {
         Self {
             reader,
             claims,
             refuses_large_segments: false,
+            local_segment_count,
         }
     }
 
@@ -57,12 +66,42 @@ impl Repairer {
             refuses_large_segments: heights.start < last_heights.start,
             ..self.clone()
         };
-        match repairer.repair_blocks(None, heights, committee, source) {
+        let target = self.select_directory(&heights)?;
+        match repairer.repair_blocks(target, heights, committee, source) {
             Err(RepairError::Oversized(_)) => {
-                self.repair_blocks(None, last_heights, committee, source)
+                let target = self.select_directory(&last_heights)?;
+                self.repair_blocks(target, last_heights, committee, source)
             }
             result => result,
         }
+    }
+
+    /// Returns the archive if the older blocks `heights` would only wait in the data directory for the archiver,
+    /// which may be slower than the peers. Fails if they would take the space that new blocks need.
+    fn select_directory(
+        &self,
+        heights: &Range<Height>,
+    ) -> Result<Option<&DataDirectory>, StorageError> {
+        let log = &self.reader.log;
+        if !self.reader.is_backfill(heights) || self.reader.get_awaited_height().is_some() {
+            return Ok(None);
+        }
+        let segment_bytes = self.reader.settings.options.segment_bytes;
+        let space = check_space(
+            &*log.directory.disk,
+            segment_bytes,
+            Some(BACKFILL_RESERVE_BYTES),
+        );
+        // A file of the same name is replaced where it is, or by the archiver.
+        let is_new = !log.is_unchecked_segment(heights.start)
+            && !log.list_segments().contains(&heights.start);
+        if let Some(count) = self.local_segment_count.filter(|_| is_new)
+            && (space.is_err()
+                || !list_excess_segments(&self.reader, count.saturating_sub(1))?.is_empty())
+        {
+            return Ok(log.archive.as_ref());
+        }
+        space.map(|()| None)
     }
 
     /// Writes the segment to `target`, or else to the directory that holds it now. On failure nothing has
@@ -111,11 +150,10 @@ impl Repairer {
         result
     }
 
-    /// An archive may be far larger than the data disk. So blocks before the log that execution does
+    /// An archive may be far larger than the data disk. So older blocks that execution does
     /// not need get the largest reserve that [`check_space`] keeps.
     fn compute_reserve_bytes(&self, heights: &Range<Height>) -> u64 {
-        let is_before_log = heights.end <= self.reader.get_first_height();
-        match is_before_log && self.reader.get_awaited_height().is_none() {
+        match self.reader.is_backfill(heights) && self.reader.get_awaited_height().is_none() {
             true => u64::MAX,
             false => BACKFILL_RESERVE_BYTES,
         }

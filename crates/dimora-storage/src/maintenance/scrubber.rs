@@ -210,6 +210,12 @@ impl Scrubber {
         {
             return Ok(self.report_damage(heights));
         }
+        // A repair may have failed after it had replaced the file.
+        let cached = log.get_cached_segment(heights.start);
+        if cached.is_some_and(|it| it.file.salt != scan.segment.file.salt) {
+            log.close_segment(heights.start);
+        }
+        log.close_gaps(heights.clone())?;
         self.reader.state.damage.clear_blocks(&heights);
         // The archiver writes the table of a segment that it moves.
         if let Ok(_claim) = self.claims.claim_blocks(&heights) {

@@ -18,9 +18,14 @@ pub(super) fn install_segment(
     mut appender: LogAppender,
 ) -> Result<()> {
     let segment = appender.publish(directory, Sequences::default())?;
-    save_table(directory, &segment)?;
+    // The file has replaced the old one, so the log must take it in any case. The scrub writes a missing table,
+    // and checks a segment again that the list on the disk lacks.
+    let mut result = save_table(directory, &segment);
     if !std::ptr::eq(directory, &log.directory) {
-        log.add_archived_segment(&segment)?;
+        result = result.and(log.add_archived_segment(&segment));
+    }
+    if let Err(error) = result {
+        tracing::warn!(first_height = segment.first_height, %error, "a new segment lacks its table, or its entry in archive-list");
     }
     log.insert_segment(segment);
     Ok(())

@@ -34,6 +34,13 @@ impl Reader {
         HeightRanges::from(heights).subtract(&coverage.outcomes)
     }
 
+    /// Returns true while entries, outcomes or evidence are missing, which only execution or the peers can supply.
+    pub(crate) fn lacks_derived_history(&self) -> bool {
+        self.is_history_incomplete()
+            || self.state.history.evidence().is_incomplete()
+            || !self.list_missing_outcomes().is_empty()
+    }
+
     /// Returns the oldest block that the node must hold. A node that keeps its history is excused from the blocks
     /// that it and all peers have pruned.
     fn get_required_height(&self) -> Height {

@@ -81,7 +81,7 @@ impl HistoryStore {
         self.time_falls.lock().correct_time(height, time)
     }
 
-    /// It locks the entries only while it captures them.
+    /// It locks the entries only while it captures them. After an error the next call writes them.
     pub(super) fn write_checkpoint(&self, pruned_below: Height) -> Result<()> {
         let _flush_guard = self.flush_lock.lock();
         self.evidence.save_evidence()?;
@@ -89,10 +89,17 @@ impl HistoryStore {
         let (mut flush, mut checkpoint) = self
             .lock_entries()
             .start_flush(pruned_below, evidence_count);
-        let run = flush.write_run()?;
-        checkpoint.runs = flush.runs.descriptors;
-        (self.directory).write_value_with_copy(HISTORY_NAME, &checkpoint)?;
-        self.lock_entries().finish_flush(run);
-        remove_runs(flush.runs.output.directory(), &flush.runs.obsolete_numbers)
+        let result = flush.write_run().and_then(|run| {
+            self.lock_entries().finish_flush(run);
+            checkpoint.runs = std::mem::take(&mut flush.runs.descriptors);
+            (self.directory).write_value_with_copy(HISTORY_NAME, &checkpoint)?;
+            remove_runs(flush.runs.output.directory(), &flush.runs.obsolete_numbers)
+        });
+        if result.is_err() {
+            // The first error matters more, and a start removes the file too.
+            let _ = flush.runs.output.discard_run();
+            self.lock_entries().index.abort_flush(flush);
+        }
+        result
     }
 }

@@ -207,7 +207,7 @@ impl LogReader {
     }
 
     /// Adds a sealed segment without opening it.
-    pub(super) fn add_segment(&self, first_height: Height) {
+    pub fn add_segment(&self, first_height: Height) {
         self.state.lock().first_heights.insert(first_height);
     }
 

@@ -224,6 +224,12 @@ fn a_query_records_a_loss_only_up_to_the_damaged_run() {
         HistoryPage::Unavailable
     );
     assert!(reader.is_history_incomplete());
-    prune_store(&reader, 2);
-    assert!(reader.get_first_height() < 20 && !reader.is_history_incomplete());
+
+    // The loss ends before the last two sealed segments.
+    let intact_disk = SimulatedDisk::default();
+    script.write_certified_blocks(&intact_disk, 20);
+    let pruned_reader = script.open_store(&intact_disk).unwrap().reader;
+    prune_store(&pruned_reader, 2);
+    let kept_height = pruned_reader.get_first_height();
+    assert!(kept_height < 20 && reader.get_coverage().get_first_complete_height() <= kept_height);
 }

@@ -87,3 +87,35 @@ fn blocks_that_are_larger_than_expected_do_not_make_one_large_segment() {
     assert!(list_files(&disk, ".log").contains(&expected_name));
     assert_eq!(store.reader.get_first_height(), 1);
 }
+
+#[test]
+fn older_blocks_go_to_the_archive_without_the_archiver_and_never_fill_the_data_disk() {
+    let script = Script::new(40);
+    for has_archive in [false, true] {
+        let (disk, archive) = (FaultyDisk::default(), SimulatedDisk::default());
+        let options = StoreOptions {
+            archive: has_archive.then(|| Arc::new(archive.clone()) as _),
+            ..create_options()
+        };
+        let reader = write_pruned_store(&script, Arc::new(disk.clone()), options).reader;
+        let local_names = list_files(&disk.inner, ".log");
+        let retention = match has_archive {
+            true => Retention::Archive {
+                local_segment_count: 0,
+            },
+            false => Retention::KeepAll,
+        };
+        let mut maintenance = Maintenance::new(reader.clone(), retention).unwrap();
+        disk.set_available_percent(3);
+        let heights = loop {
+            if let ScrubStep::Damaged(heights) = maintenance.scrub_next_segment().unwrap() {
+                break heights;
+            }
+        };
+        let committee = script.cluster.file.committee();
+        let result = maintenance.repair_blocks(heights, committee, &mut ScriptSource(&script));
+        assert_eq!(result.is_ok(), has_archive);
+        assert_eq!(reader.read_block(1).unwrap().is_some(), has_archive);
+        assert_eq!(list_files(&disk.inner, ".log"), local_names);
+    }
+}

@@ -205,8 +205,26 @@ fn named_node_keeps_the_blocks_that_too_few_peers_hold_while_it_has_space() {
     let first_height = prune_under(Some(20), 30);
     assert!((15..=20).contains(&first_height), "{first_height}");
     assert_eq!(prune_under(None, u64::MAX), first_height);
-    disk.set_available_percent(10);
+    disk.set_available_percent(4);
     assert!(prune_under(None, u64::MAX) > 30);
+}
+
+#[test]
+fn pruning_keeps_block_1_until_the_history_is_rebuilt_from_it() {
+    let (script, disk) = (Script::new(40), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 40);
+    for name in ["history", "history.copy"] {
+        disk.remove_file(name).unwrap();
+    }
+    let reader = script.open_store(&disk).unwrap().reader;
+    let retention = Retention::Prune {
+        local_segment_count: 1,
+    };
+    let mut maintenance = Maintenance::new(reader.clone(), retention).unwrap();
+    assert!(reader.lacks_history() && !maintenance.process_sealed_segments().unwrap());
+    while maintenance.rebuild_history().unwrap() {}
+    while maintenance.process_sealed_segments().unwrap() {}
+    assert!(reader.get_first_height() > 1 && !reader.lacks_history());
 }
 
 #[test]

@@ -6,3 +6,4 @@ mod hostile_peers;
 mod installation;
 mod log_gaps;
 mod pruned_peers;
+mod transient_errors;

@@ -20,7 +20,7 @@ use crate::snapshot::fixture::{
 
 /// Returns the store of a node that has joined by a snapshot at block 40, after all peers had pruned
 /// their first blocks, and has then executed up to `height` and fetched the older blocks.
-fn join_pruned_peers(peers: &mut Peers, disk: &SimulatedDisk, height: Height) -> Store {
+pub fn join_pruned_peers(peers: &mut Peers, disk: &SimulatedDisk, height: Height) -> Store {
     prune_store(&peers.store.reader, 3);
     assert!(peers.fetch_snapshot(disk, &pass_response).unwrap());
     let (script, oldest_height) = (peers.script, peers.store.reader.get_first_height());
@@ -40,7 +40,7 @@ fn join_pruned_peers(peers: &mut Peers, disk: &SimulatedDisk, height: Height) ->
 }
 
 /// The node's keys are confirmed, and f+1 peers claim the first block of `peers`.
-fn create_history_fetcher(peers: &Peers, reader: &Reader) -> SnapshotFetcher {
+pub fn create_history_fetcher(peers: &Peers, reader: &Reader) -> SnapshotFetcher {
     let mut fetcher = SnapshotFetcher::new(reader.clone(), NODE, u64::MAX);
     fetcher.set_peer_first_height(Some(peers.store.reader.get_first_height()));
     fetcher
@@ -101,7 +101,7 @@ fn deny_history(mut response: StateResponse) -> Option<StateResponse> {
 }
 
 /// Requires that the store lacks nothing of its blocks up to `height`, and has the outcomes of `peers`.
-fn check_history(peers: &Peers, reader: &Reader, height: Height) {
+pub fn check_history(peers: &Peers, reader: &Reader, height: Height) {
     let first_height = reader.get_first_height();
     assert_eq!(count_absent_entries(peers.script, reader, height), 0);
     let [actual, expected] =
