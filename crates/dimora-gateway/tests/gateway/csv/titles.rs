@@ -101,7 +101,8 @@ fn title_with_numbers_that_resemble_a_short_date_is_accepted() {
     let year = (get_current_year() + 1) % 100;
     let import = |title: &str| {
         let title = title.replace("YY", &year.to_string());
-        import_in_euros(&format!("{title}\nid,payee,amount\nA,b,7.00\n"))
+        let rows: String = (0..year).map(|it| format!("R{it},b,7.00\n")).collect();
+        import_in_euros(&format!("{title}\nid,payee,amount\n{rows}"))
     };
     for title in [
         "Payment run 8 Jun (YY payments)",
@@ -251,9 +252,7 @@ fn fields_instruct_text_does_not_and_stated_totals_bind() {
     let expected = import("", "").unwrap();
     for (title, note) in [
         ("For approval only", ""),
-        ("Aantal: 2", ""),
         ("Number of payments: 1\nControl total: 7.00", ""),
-        ("", "already paid by cheque"),
         ("", "pay 70.00 instead"),
     ] {
         assert_eq!(import(title, note).unwrap(), expected, "{title}{note}");
@@ -262,10 +261,19 @@ fn fields_instruct_text_does_not_and_stated_totals_bind() {
         "Number of payments: 2",
         "Control total: 70",
         "Totaal: 70.00",
+        "Aantal: 2",
     ] {
         let error = import(title, "").unwrap_err();
         assert!(error.contains("the total of the rows is"), "{error}");
     }
+}
+
+/// The note may also mean that the customer has paid the bank, which now passes the money on.
+#[test]
+#[should_panic(expected = "the row is paid against its note")]
+fn row_with_a_withholding_note_is_not_paid() {
+    let result = import_in_euros("id,payee,amount,note\nA,b,7.00,already paid by cheque\n");
+    assert!(result.is_err(), "the row is paid against its note");
 }
 
 /// The parts of generated titles, separated by `|`.

@@ -247,6 +247,50 @@ fn total_after_an_unknown_label_is_compared() {
 }
 
 #[test]
+fn whole_number_after_an_unknown_label_is_the_count_or_the_sum() {
+    let import = |title: &str, row_count| {
+        let rows = (0..row_count).map(|index| format!("R{index},b,100.00\n"));
+        import_in_euros(&format!(
+            "{title}\nid,payee,amount\n{}",
+            rows.collect::<String>()
+        ))
+    };
+    for title in [
+        "Aantal: 3",
+        "Aantal,3",
+        "件数: 3",
+        "Number: 3",
+        "No. of items = 3",
+        "Payments in this batch: 3",
+        "Batch: 17, Antal: 3",
+        "Totaal: 300",
+        "This file has 3 payments",
+    ] {
+        import(title, 3).expect(title);
+        for row_count in [2, 4] {
+            let error = import(title, row_count).expect_err(title);
+            assert!(error.contains("--ignore-column"), "{title}: {error}");
+        }
+    }
+    for title in [
+        "Batch: 2",
+        "Payment run,17",
+        "Order no.: 4711",
+        "Page: 1",
+        "Terms: 30 days",
+        "Financial statements,2019",
+        "Kunde: 12345678",
+        "Filiale: 007",
+        "Filiale: 7\nNumber of payments: 3",
+    ] {
+        import(title, 3).expect(title);
+    }
+    let mut options = build_euro_options();
+    options.ignored_columns.push("Filiale".to_owned());
+    import_with_options(format!("Filiale: 7\n{TABLE}"), &options).unwrap();
+}
+
+#[test]
 fn lower_total_after_a_phrase_is_compared() {
     let input = format!("Sum of all payments 5.00\n{TABLE}");
     assert_refused(input, "a total of 5.00");

@@ -62,6 +62,9 @@ impl ControlTotals {
             Some(self.compute_sum(total)).filter(|sum| total.values.contains(sum))
         });
         let confirmed_sum = confirmed_sums.max();
+        // Such a total detects a missing row, so no other number needs to be taken for one.
+        let has_labelled_total = (self.stated_totals.iter())
+            .any(|(_, total)| matches!(total.kind, TotalKind::Labelled(_)));
         for (row_number, total) in &self.stated_totals {
             let is_at_most = |limit| total.values.iter().all(|value| *value <= limit);
             let is_count = total.values.contains(&self.count);
@@ -82,6 +85,9 @@ impl ControlTotals {
                 TotalKind::PhraseValue => {
                     is_sum || is_count || is_at_most(self.count) || is_subtotal()
                 }
+                TotalKind::PossibleTotal => {
+                    is_sum || is_count || is_subtotal() || has_labelled_total
+                }
                 _ if !self.is_amount(total) => true,
                 _ => is_sum || (is_count && is_whole) || is_subtotal(),
             };
@@ -89,10 +95,12 @@ impl ControlTotals {
                 let stated = format!("{} {}", total.text, total.unit)
                     .trim_end()
                     .to_owned();
-                let actual = format_sum(match total.kind {
-                    TotalKind::Labelled(LabelKind::Count) => self.count,
-                    _ => self.compute_sum(total),
-                });
+                let [count, sum] = [self.count, self.compute_sum(total)].map(format_sum);
+                let actual = match total.kind {
+                    TotalKind::Labelled(LabelKind::Count) => count,
+                    TotalKind::PossibleTotal => format!("{sum} (their count is {count})"),
+                    _ => sum,
+                };
                 return Err(Problem::TitleTotal { stated, actual }.at(Location::Row(*row_number)));
             }
         }

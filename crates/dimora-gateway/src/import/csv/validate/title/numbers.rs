@@ -5,11 +5,16 @@ use std::ops::RangeInclusive;
 use jiff::civil::{Date, Time};
 
 use super::tokens::{Token, TokenKind, list_values};
-use super::total_labels::{LabelKind, classify_label, has_total_word};
+use super::total_labels::{
+    LabelKind, classify_label, has_total_word, is_identifier_label, is_row_noun,
+};
+use crate::import::csv::decode::cell_forms::is_year;
 use crate::import::date_text::parse_date;
 
 /// Limits the cells of one number, as in `1,250,000.00`.
 pub const MAX_NUMBER_PART_COUNT: usize = 6;
+/// A longer number without a known label, a currency or decimals is an account or a date.
+const MAX_POSSIBLE_TOTAL_BYTES: usize = 7;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TotalKind {
@@ -22,6 +27,8 @@ pub enum TotalKind {
     /// It is the value of a phrase such as `Total rows` or `Total pages`, so it is an amount or at
     /// most the count.
     PhraseValue,
+    /// It is a whole number as in `Aantal: 2` or `for 2 payments`, so it may be the count or a sum.
+    PossibleTotal,
 }
 
 pub struct StatedTotal {
@@ -75,6 +82,7 @@ impl TitleNumbers<'_> {
             None if has_cents(token) && !is_day_and_month(token) => TotalKind::Amount,
             None if is_in_total && self.is_phrase_value(index, phrase) => TotalKind::PhraseValue,
             None if decimal_count > 2 => TotalKind::AmountWithDecimals(decimal_count),
+            None if self.is_possible_total(index, phrase) => TotalKind::PossibleTotal,
             None => return None,
         };
         Some(StatedTotal {
@@ -83,6 +91,20 @@ impl TitleNumbers<'_> {
             unit: unit.map_or("", |it| self.tokens[it].text).to_owned(),
             values: self.list_joined_values(index),
         })
+    }
+
+    fn is_possible_total(&self, index: usize, phrase: &[Token<'_>]) -> bool {
+        let token = &self.tokens[index];
+        if token.text.starts_with('0') || token.text.len() > MAX_POSSIBLE_TOTAL_BYTES {
+            return false;
+        }
+        if self.is_followed_by_word(index) {
+            return is_row_noun(&self.tokens[index + 1]);
+        }
+        // `Payment run,January,2019` has a year.
+        (token.gap.contains([':', '=']) || (token.starts_field && !is_year(token.text)))
+            && self.is_kind(index.wrapping_sub(1), TokenKind::Word)
+            && !is_identifier_label(phrase)
     }
 
     /// Recognises `2027` and `20270108`, unless they are the value of a label.
