@@ -149,7 +149,8 @@ pub enum ClientError {
     },
     #[error(
         "{} lacks the bank's details key {number}; copy that file from where the key was created, \
-         or if it is lost, run `dimora account details-key --rotate --force`",
+         or if it is lost, run `dimora account details-key` with `--recover-from` and the earlier \
+         signing key, or else with `--rotate --force`",
         path.display()
     )]
     DetailsKeyMissing { path: Arc<Path>, number: u32 },

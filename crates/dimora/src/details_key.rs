@@ -1,9 +1,14 @@
 //! `dimora account details-key`: sets up or changes the key to which payers encrypt details.
 
-use anyhow::Result;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
 use clap::Args;
+use dimora_client::{ClientError, DetailsKeyring};
+use dimora_types::DetailsKey;
 use serde_json::json;
 
+use crate::files::read_key_file;
 use crate::options::ClientOptions;
 use crate::output::Output;
 
@@ -24,6 +29,9 @@ pub struct Command {
     /// Go on although the file lacks the current key, whose payments then stay unreadable
     #[arg(long, requires = "change")]
     force: bool,
+    /// Rebuild a lost secret file from the signing key that the bank had when it was created
+    #[arg(long, value_name = "FILE", group = "change", conflicts_with = "force")]
+    recover_from: Option<PathBuf>,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -36,6 +44,8 @@ impl Command {
             keyring.prepare_next_key(self.force).await?
         } else if self.rotate {
             keyring.rotate_key(self.force).await?
+        } else if let Some(key_path) = &self.recover_from {
+            recover_secret_file(&keyring, key_path).await?
         } else {
             keyring.set_up_key().await?
         };
@@ -47,5 +57,29 @@ impl Command {
             "Details key {number} is {state}. Back up {path}, and copy it to each machine of the bank."
         );
         output.print(&report, text)
+    }
+}
+
+/// Writes the secret file of `keyring`, if the key in `key_path` derives the bank's current details key.
+async fn recover_secret_file(keyring: &DetailsKeyring, key_path: &Path) -> Result<DetailsKey> {
+    let (client, secret_path) = (keyring.client(), keyring.secret_path());
+    let earlier_key = read_key_file(key_path)?;
+    let keyring = DetailsKeyring::new(client.clone(), secret_path.into(), Some(&earlier_key));
+    // A retired key may have been stolen, so no key that it derives is registered.
+    ensure!(
+        keyring.get_keys(&[client.bank()?]).await?[0].is_some(),
+        "the bank has no details key to recover; run this command without --recover-from"
+    );
+    match keyring.set_up_key().await {
+        Err(ClientError::DetailsKeyMissing { number, .. }) if secret_path.exists() => bail!(
+            "{} exists, and lacks the bank's details key {number}; rename it, and repeat this command",
+            secret_path.display()
+        ),
+        Err(ClientError::DetailsKeyMissing { number, .. }) => bail!(
+            "the bank's details key {number} does not derive from {}; only the first details key \
+             derives from a signing key, which is the one that the bank had then",
+            key_path.display()
+        ),
+        result => Ok(result?),
     }
 }

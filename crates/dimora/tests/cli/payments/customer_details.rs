@@ -181,6 +181,21 @@ fn details_outlast_a_lost_file_a_restart_and_a_new_signing_key() {
     assert_eq!(pay(11, 1, "Ann"), build_settled(true));
     assert_eq!(pay(11, 2, "Ben"), build_settled(false));
     assert_eq!(list_creditors(&fixture, 12), ["Ann", "Ben"]);
+
+    for (bank, path) in [(1, "banks/details-1.secret"), (2, PAYEE_SECRET)] {
+        let secret = fixture.read_file(path);
+        fs::remove_file(fixture.get_path(path)).unwrap();
+        let recover = |key_number| {
+            let option = format!("--recover-from banks/bank-{key_number}.key");
+            fixture.run_as_bank(10 + bank, &format!("account details-key {option}"))
+        };
+        recover(10 + bank).expect_error(2, "does not derive from");
+        assert!(!fixture.get_path(path).exists());
+        recover(bank).expect_code(0);
+        assert_eq!(fixture.read_file(path), secret);
+    }
+    assert_eq!(pay(11, 1, "Ann"), build_settled(true));
+    assert_eq!(list_creditors(&fixture, 12), ["Ann", "Ben"]);
 }
 
 #[test]
