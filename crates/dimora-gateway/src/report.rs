@@ -221,7 +221,8 @@ fn describe_unknown(reason: UnknownReason) -> &'static str {
 fn describe_conflict(attribute: &str, first_status: FirstStatus) -> String {
     let outcome = match first_status {
         FirstStatus::Settled => "has settled; do not pay again",
-        FirstStatus::Pending => "is pending and may settle; do not pay again",
+        // The ledger repeats a recorded conflict after the first transfer has ended.
+        FirstStatus::Pending => "was pending; do not pay again unless it fails",
         FirstStatus::Rejected(_) => "was rejected, so neither has moved money",
     };
     format!("a transfer with {attribute} {outcome}")

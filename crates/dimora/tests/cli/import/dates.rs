@@ -97,6 +97,30 @@ fn repeat_after_the_id_window_pays_nothing() {
     assert_eq!(fixture.get_balance(2), "1000111.00");
 }
 
+/// The second file has the bytes of the next payment of a bank that reuses its ids.
+#[test]
+#[should_panic(expected = "the repeat has paid again")]
+fn repeat_with_another_date_pays_nothing_after_the_id_window() {
+    let fixture = start_cluster_with_short_id_window();
+    let header = HEADER.replace("value date", "created_at");
+    // A date ahead keeps the row inside so short a window on a slow machine.
+    let import = || {
+        let time = format_time(read_wall_clock().saturating_add(Duration::from_secs(5)));
+        fixture.write_file("dated.csv", &format!("{header}A,bank-2,1.00,EUR,{time}\n"));
+        fixture.run_as_bank(1, "transfer import dated.csv")
+    };
+    run_until_settled(import);
+    wait_until("the id is dropped", || {
+        (fixture.run_as_bank(1, "transfer show A").stdout).contains("not_found")
+    });
+    run_until_settled(import);
+    assert_eq!(
+        fixture.get_balance(2),
+        "1000001.00",
+        "the repeat has paid again"
+    );
+}
+
 /// The retry has the creation time of a second attempt, and reaches the ledger after the id window.
 #[test]
 fn retry_that_is_dated_inside_the_id_window_pays_nothing_after_it() {

@@ -66,6 +66,28 @@ fn payment_that_gains_or_loses_its_uetr_is_one_and_two_uetrs_are_two() {
     assert_eq!(fixture.get_balance(2), "1000062.00");
 }
 
+/// The ledger records the conflict, and not the guard that has caused it.
+#[test]
+#[should_panic(expected = "the conflict still names a pending transfer")]
+fn conflict_with_a_pending_transfer_follows_its_rejection() {
+    let fixture = Fixture::start_cluster(4);
+    let payer =
+        Gateway::start_with_options(&fixture, "--key banks/bank-1.key --instant-timeout 10min");
+    let payee = Gateway::start(&fixture, 2);
+    let message = remove_uetr(&build_pacs008(&build_payment(1, PAYEE, INSTANT)), 1);
+    let copy = message.replace("<MsgId>M1", "<MsgId>M2");
+    assert_eq!(payer.send_transaction(&message), "ACSP");
+    assert_eq!(payer.send_transaction(&copy), "PDNG AM05");
+    let (delivered, _) = payee.watch_messages("").next().unwrap();
+    let reason = build_reason("StsRsnInf", "AC04");
+    let rejection = build_decision(&build_original_group(&delivered), "RJCT", &reason);
+    assert!(payee.send_transaction(&rejection).starts_with("RJCT"));
+    assert!(
+        payer.send_transaction(&copy).starts_with("RJCT"),
+        "the conflict still names a pending transfer"
+    );
+}
+
 #[test]
 fn recall_without_an_amount_follows_its_payment_in_the_feed() {
     let fixture = Fixture::start_cluster(4);
