@@ -175,7 +175,13 @@ impl Node {
 
         let accept_runtime = threads.spawn_runtime("accept", Duration::ZERO, pending())?;
         let outbound = Arc::new(OutboundLinks::new(&context));
-        let executor = spawn_executor(&mut threads, &context, store.executor, ledger_marker)?;
+        let executor = spawn_executor(
+            &mut threads,
+            &context,
+            store.executor,
+            store.reader.clone(),
+            ledger_marker,
+        )?;
         let queue = Arc::new(VerificationQueue::new(
             cluster.committee().node_count(),
             config.verify_interval,

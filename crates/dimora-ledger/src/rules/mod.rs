@@ -64,7 +64,7 @@ pub(crate) struct Rules {
     /// A pending guard counts only while a reservation holds it.
     pub counts_guard_holders: bool,
     /// The start of an era keeps the rejections of early commands, executes the records of lost eras from
-    /// the cluster file, and records a redacted batch as repeated in part.
+    /// the cluster file, records a redacted batch as repeated in part, and limits a retention rule to the base.
     pub keeps_commands_across_eras: bool,
     /// A reservation holds no cover from its expiry on, even if its release follows in a later block.
     pub frees_expired_cover: bool,

@@ -7,7 +7,7 @@ use std::iter::repeat_n;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use dimora_storage::{Deferred, ExecutedBlock, Executor, Preparation, StorageError};
+use dimora_storage::{Deferred, ExecutedBlock, Executor, Preparation, Reader, StorageError};
 use tokio_util::sync::CancellationToken;
 
 use super::CoreEvent;
@@ -41,6 +41,7 @@ pub fn spawn_executor(
     threads: &mut Threads,
     context: &Arc<Context>,
     mut executor: Executor,
+    reader: Reader,
     ledger_marker: Option<LedgerMarker>,
 ) -> Result<BlockQueue, NodeError> {
     let (queue, tasks) = create_queue();
@@ -60,6 +61,7 @@ pub fn spawn_executor(
         context: context.clone(),
         stop_signal: threads.stop_signal().clone(),
         executor,
+        reader,
         ledger_marker,
         applied_sender,
     };
@@ -81,6 +83,7 @@ struct SerialStage {
     context: Arc<Context>,
     stop_signal: CancellationToken,
     executor: Executor,
+    reader: Reader,
     ledger_marker: Option<LedgerMarker>,
     applied_sender: mpsc::SyncSender<AppliedBlock>,
 }
@@ -102,7 +105,18 @@ impl SerialStage {
                 Err(mpsc::RecvTimeoutError::Disconnected) => break,
             }
         }
-        Ok(self.executor.write_checkpoint()?)
+        if self.is_state_provable() {
+            self.executor.write_checkpoint()?;
+        }
+        Ok(())
+    }
+
+    /// Returns true if a replay or a certificate proves the executed state. Otherwise the earlier checkpoint
+    /// must stay: if the peers have lost their disks, nobody can ever certify a later one.
+    fn is_state_provable(&self) -> bool {
+        let mut heights = self.executor.ledger().height()..=self.reader.get_last_height();
+        self.reader.get_contiguous_first_height() == 1
+            || heights.any(|height| matches!(self.reader.read_certificate(height), Ok(Some(_))))
     }
 
     /// Returns false if the node stops while the block waits for a repair.

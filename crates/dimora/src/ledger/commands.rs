@@ -138,7 +138,10 @@ async fn read_command(
     let is_from_era = repeated.is_some()
         || eras.iter().any(|era| era.id == summary.digest)
         || summary.error == Some(AdminError::SkippedByEra);
-    if let Some(height) = summary.height.filter(|_| !is_from_era)
+    // An early command's digest is unknown if the nodes have lost the outcomes of its block.
+    if let Some(height) = summary
+        .height
+        .filter(|_| !is_from_era && !summary.is_early())
         && let Some(command) = source.read_command(height, summary.digest).await?
     {
         return Ok(Some(command));

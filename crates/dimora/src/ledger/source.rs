@@ -310,7 +310,7 @@ impl LedgerSource {
 
 pub fn tolerate_pruning<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
     match result {
-        Err(ClientError::Refused(Refusal::Pruned)) => Ok(None),
+        Err(ClientError::Refused(Refusal::Pruned | Refusal::Lost)) => Ok(None),
         result => result.map(Some),
     }
 }
