@@ -27,7 +27,7 @@ pub(crate) fn list_unpublished_changes(
     let changes = executed.filter_map(|executed| {
         let block = store.reader.read_block(executed.height).ok().flatten();
         // The base may lack the block. The command's digest makes any source's copy count.
-        let copies = (pool.copies.iter()).filter_map(|(copy, _)| copy.read_block(executed.height));
+        let copies = (pool.copies.iter()).filter_map(|it| it.copy.read_block(executed.height));
         let logged = (block.into_iter().chain(copies))
             .flat_map(|block| Vec::from_iter(block.list_commands()));
         let found = logged

@@ -13,6 +13,7 @@ use crate::error::{Result, ResumeError};
 use crate::omissions::is_kept;
 use crate::pool::Pool;
 use crate::report::{DiskReport, MAX_BLOCK_COUNT};
+use crate::restore::CheckpointProof;
 use crate::state::get_restored_tip;
 
 /// Brings the data directory `target`, which may be empty, to the base of the record in `command`, and
@@ -33,12 +34,12 @@ pub fn install_era(
         cluster.chain().preview_era(command)?;
         cluster.chain().enter_era(command)?;
     }
-    let index = era
-        .record
-        .node_keys
-        .iter()
-        .position(|it| *it == key.public_key());
-    let node = NodeId(index.ok_or(ResumeError::UnlistedKey(key.public_key()))? as u8);
+    let index = (era.record.node_keys.iter()).position(|it| *it == key.public_key());
+    // A node that installs late can have got a new key in the era.
+    let later_node =
+        (cluster.committee().find_node(&key.public_key())).filter(|_| *cluster.era_id() == era.id);
+    let node = (index.map(|index| NodeId(index as u8)).or(later_node))
+        .ok_or(ResumeError::UnlistedKey(key.public_key()))?;
     let installed = InstalledEra::read(target.clone(), cluster)?;
     if installed.id == era.id && installed.has_started {
         return Ok((installed.confirmation).unwrap_or_else(|| era.sign_start(node, key)));
@@ -62,7 +63,8 @@ pub fn install_era(
     }
     check_later_data(&copy, &era.record, cluster)?;
     if copy.is_empty {
-        pool.restore_state(&target, era.record.base_tip(), options)?;
+        let proof = CheckpointProof::Record(&era.record);
+        pool.restore_state(&target, era.record.base_tip(), options, proof)?;
     } else {
         let last_proposal = copy.read_proposal(*copy.get_heights().end());
         let tip = last_proposal.map_or(Tip::GENESIS, |proposal| proposal.tip());
@@ -74,7 +76,14 @@ pub fn install_era(
         key: key.clone(),
         list_journal_writers: dimora_consensus::list_journal_writers,
     };
-    let confirmation = InstalledEra::install(target.clone(), cluster, &era, &owner, options)?;
+    let confirmation = InstalledEra::install(
+        target.clone(),
+        cluster,
+        &era,
+        &owner,
+        copy.is_empty,
+        options,
+    )?;
     let mut store = Store::open(target, cluster, options.clone())?;
     if !copy.is_empty {
         // Damage can leave the checkpoint beyond the log, and so the ledger beyond the base.

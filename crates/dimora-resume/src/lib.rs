@@ -15,6 +15,7 @@ mod plan_options;
 mod pool;
 mod refusal;
 mod report;
+mod restore;
 mod state;
 
 pub use error::ResumeError;

@@ -3,7 +3,7 @@
 //! Every number from the base's next one to the last one needs an account: a command, a record of its
 //! rejection, an earlier era that has skipped it, or the operators' waiver.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dimora_ledger::Ledger;
 use dimora_types::{AdminAction, AdminError, ClusterFile, Era, OperatorSet, SignedCommand};
@@ -23,6 +23,8 @@ pub(crate) struct LostCommands<'a> {
     /// In ascending order.
     eras: Vec<LostEra<'a>>,
     pub commands: BTreeMap<u64, SignedCommand>,
+    /// The numbers of the supplied files that wait for the operators' confirmation, and so are not missing.
+    undecided_sequences: BTreeSet<u64>,
 }
 
 /// An era whose start the base lacks, and whose record decides the numbers before it.
@@ -51,6 +53,7 @@ impl<'a> LostCommands<'a> {
         let mut lost = Self {
             eras: list_lost_eras(ledger, cluster, options)?,
             commands: BTreeMap::new(),
+            undecided_sequences: BTreeSet::new(),
             ledger,
             cluster,
             options,
@@ -110,6 +113,7 @@ impl<'a> LostCommands<'a> {
                 return Err(Refusal::RolledBackCommand { sequence, era });
             }
             if !self.options.kept_sequences.contains(sequence) {
+                self.undecided_sequences.insert(sequence);
                 return Err(Refusal::UnconfirmedCommand { sequence, era });
             }
         }
@@ -207,7 +211,9 @@ impl<'a> LostCommands<'a> {
                     .is_some_and(|era| !era.is_opened || era.has_decided(sequence))
         };
         let (partial, missing): (Vec<_>, Vec<_>) = (self.list_incomplete_sequences())
-            .filter(|sequence| !is_waived(*sequence))
+            .filter(|sequence| {
+                !is_waived(*sequence) && !self.undecided_sequences.contains(sequence)
+            })
             .partition(|sequence| self.commands.contains_key(sequence));
         let missing = (!missing.is_empty()).then(|| SequenceSet::from_iter(missing));
         (partial.into_iter().map(Refusal::PartialBatch))

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use dimora_storage::{Coverage, HeightRanges};
 use dimora_types::{
     BlockCertificate, BlockCertificateError, Committee, EraRecord, Height, Operation, Phase,
     ProposalCertificate, SignedProposal, SignedRequest, Tip, admit_proposal, get_rank,
@@ -13,11 +14,11 @@ use crate::pool::Pool;
 use crate::refusal::Refusal;
 use crate::report::DiskReport;
 
-/// The two ends of the history that one source shows.
+/// The history that one source shows.
 pub(crate) struct SourceExtent {
     pub name: String,
-    /// `None` if the source has no block.
-    pub first_height: Option<Height>,
+    /// The blocks that it holds.
+    pub blocks: HeightRanges,
     last_proposal: Option<Arc<SignedProposal>>,
     locks: Vec<Arc<ProposalCertificate>>,
     certificate: Option<Arc<BlockCertificate>>,
@@ -28,18 +29,20 @@ impl SourceExtent {
         let last_proposal = report.logged_proposals.last().cloned();
         Self {
             name: name.to_owned(),
-            first_height: last_proposal.as_ref().map(|_| report.first_height),
+            blocks: (last_proposal.iter())
+                .map(|last| report.first_height.max(1)..last.height().saturating_add(1))
+                .collect(),
             last_proposal,
             locks: report.locks.clone(),
             certificate: report.certificate.clone(),
         }
     }
 
-    /// `first_height` is the oldest block in the directory of the base of `record`.
+    /// `base` is the coverage of the base of `record`.
     pub fn list_omissions(
         &self,
         record: &EraRecord,
-        first_height: Height,
+        base: &Coverage,
         pool: &Pool,
     ) -> impl Iterator<Item = Refusal> + use<> {
         let later = (self.find_omitted_height(record, pool)).map(|height| Refusal::LaterBlocks {
@@ -47,14 +50,15 @@ impl SourceExtent {
             height,
             base_height: record.base_height(),
         });
-        let earlier_height = self.first_height.filter(|height| *height < first_height);
-        later
-            .into_iter()
-            .chain(earlier_height.map(|height| Refusal::EarlierBlocks {
-                name: self.name.clone(),
-                height,
-                first_height,
-            }))
+        let mut omitted = self.blocks.subtract(&base.blocks);
+        omitted.remove(base.end_height..Height::MAX);
+        let ends = omitted.as_slice().first().zip(omitted.as_slice().last());
+        let earlier = ends.map(|(first, last)| Refusal::EarlierBlocks {
+            name: self.name.clone(),
+            first_height: first.start,
+            last_height: last.end - 1,
+        });
+        later.into_iter().chain(earlier)
     }
 
     /// Returns the highest block that `record` does not keep, and that no earlier era has rolled back.

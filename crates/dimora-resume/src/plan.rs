@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dimora_ledger::Ledger;
-use dimora_storage::Disk;
+use dimora_storage::{Disk, HeightRanges};
 use dimora_types::{
     AdminAction, ClusterFile, Cut, Era, EraRecord, Height, MAX_ERA_RECORD_BYTES, NodeId, PublicKey,
     SealingKey, SignedCommand, Timestamp, Tip, measure_encoded_len,
@@ -16,14 +16,19 @@ use crate::lost_commands::LostCommands;
 use crate::plan_options::{PlanOptions, SequenceSet};
 use crate::pool::{Pool, get_certified_tip};
 use crate::refusal::Refusal;
+use crate::restore::CheckpointProof;
 
 pub struct Plan {
     pub era: Era,
     /// Opens the record's sealed commands, for the operators who sign it.
     pub sealing_key: Option<SealingKey>,
     pub current_nodes: BTreeSet<NodeId>,
-    /// The oldest block in the base's directory.
+    /// The oldest block from which the base's directory has no gap.
     pub first_height: Height,
+    /// The oldest block from which a node has the entries of every account, or can derive them.
+    pub first_entry_height: Height,
+    /// The oldest block whose outcomes a node can derive from the base. Nothing proves a copy of earlier ones.
+    pub first_outcome_height: Height,
     pub base_time: Timestamp,
     /// A height above the base that a certificate, a lock or the cluster file names.
     pub unreached_height: Option<Height>,
@@ -45,7 +50,8 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
         .next_back()
         .map_or(Tip::GENESIS, |it| get_certified_tip(it));
     let current_nodes = pool.list_current_nodes();
-    pool.restore_state(&target, certified, &options.store)?;
+    let proof = CheckpointProof::Sources(&options.trusted_sources);
+    pool.restore_state(&target, certified, &options.store, proof)?;
     let (store, base) = pool.build_base(target, &options.store)?;
     let base_tip = base.get_tip();
     if base_tip.height == 0 {
@@ -83,9 +89,9 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
         commands: Vec::new(),
         sealed_commands: None,
     };
-    let first_height = store.reader.get_first_height();
+    let coverage = store.reader.get_coverage();
     let sources = (pool.extents.iter()).filter(|it| !options.partial_sources.contains(&it.name));
-    refusals.extend(sources.flat_map(|it| it.list_omissions(&record, first_height, pool)));
+    refusals.extend(sources.flat_map(|it| it.list_omissions(&record, &coverage, pool)));
     if options.last_sequence.is_none()
         && (has_lost_commands || record.count_tolerated_faults().is_none())
     {
@@ -115,12 +121,19 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
     if !refusals.is_empty() {
         return Err(ResumeError::Refused(refusals));
     }
+    let first_height = coverage.blocks.find_suffix_start(coverage.end_height);
+    let find_first_held_height = |heights: &HeightRanges| match first_height {
+        1 => 1,
+        _ => (heights.find_suffix_start(coverage.end_height)).max(first_height),
+    };
     let plan = Plan {
         sealing_key: ledger.derive_sealing_key(&era),
         era,
         omitted_sequences: lost.list_incomplete_sequences().collect(),
         current_nodes,
         first_height,
+        first_entry_height: find_first_held_height(&coverage.entries),
+        first_outcome_height: find_first_held_height(&coverage.outcomes),
         base_time: ledger.time(),
         unreached_height: base.unreached_height,
     };

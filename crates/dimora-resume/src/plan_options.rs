@@ -26,6 +26,8 @@ pub struct PlanOptions {
     pub omits_sealed_commands: bool,
     /// The names of the sources that may hold blocks which the base lacks.
     pub partial_sources: Vec<String>,
+    /// The names of the sources whose checkpoint counts without a certificate.
+    pub trusted_sources: Vec<String>,
     pub store: StoreOptions,
 }
 

@@ -18,8 +18,8 @@ pub struct Pool {
     pub(crate) cluster: ClusterFile,
     /// The keys under which certificates and locks count.
     pub(crate) committee: Committee,
-    /// Each with its last certified block.
-    pub(crate) copies: Vec<(SurvivingCopy, Tip)>,
+    pub(crate) accepts_revoked_keys: bool,
+    pub(crate) copies: Vec<PooledCopy>,
     /// Each with the node that has signed it, if any.
     pub(crate) reports: Vec<(Option<NodeId>, DiskReport)>,
     pub(crate) extents: Vec<SourceExtent>,
@@ -30,6 +30,14 @@ pub struct Pool {
     replies: BTreeMap<Digest, BTreeMap<NodeId, ReplySignature>>,
     proposals: BTreeMap<Digest, Arc<SignedProposal>>,
     batches: BTreeMap<Digest, Arc<SignedBatch>>,
+}
+
+/// A data directory or a backup.
+pub(crate) struct PooledCopy {
+    pub name: String,
+    pub copy: SurvivingCopy,
+    /// Its last certified block.
+    pub certified: Tip,
 }
 
 pub(crate) fn get_certified_tip(certificate: &BlockCertificate) -> Tip {
@@ -44,6 +52,7 @@ impl Pool {
         Self {
             cluster: cluster.clone(),
             committee: cluster.committee().clone(),
+            accepts_revoked_keys: false,
             copies: Vec::new(),
             reports: Vec::new(),
             extents: Vec::new(),
@@ -57,6 +66,7 @@ impl Pool {
 
     /// For backups that are older than a revocation. Call it before adding a source.
     pub fn accept_revoked_keys(&mut self) {
+        self.accepts_revoked_keys = true;
         self.committee = self.committee.with_all_keys().into_owned();
     }
 
@@ -64,11 +74,7 @@ impl Pool {
     /// cover its content: only a node's signed report does.
     pub fn add_disk(&mut self, name: &str, disk: Arc<dyn Disk>) -> Result<()> {
         let copy = SurvivingCopy::open(disk, &self.cluster)?;
-        let mut report = DiskReport::read(&copy, &self.committee);
-        // The blocks before a gap count too, since other sources may fill it.
-        let ranges = copy.list_block_ranges().unwrap_or_default();
-        report.first_height =
-            (ranges.first()).map_or(*copy.get_heights().start(), |it| *it.start());
+        let report = DiskReport::read(&copy, &self.committee);
         let claimed = find_last_certificate(&copy, &self.committee.with_all_keys());
         self.claimed_height = (self.claimed_height).max(claimed.map_or(0, |it| it.header.height));
         let tip = report
@@ -76,7 +82,15 @@ impl Pool {
             .as_deref()
             .map_or(Tip::GENESIS, get_certified_tip);
         self.add_report(name, None, report);
-        self.copies.push((copy, tip));
+        // The blocks before a gap count too, since other sources may fill it.
+        if let (Some(extent), Ok(ranges)) = (self.extents.last_mut(), copy.list_block_ranges()) {
+            extent.blocks = ranges.iter().map(|it| *it.start()..it.end() + 1).collect();
+        }
+        self.copies.push(PooledCopy {
+            name: name.to_owned(),
+            copy,
+            certified: tip,
+        });
         Ok(())
     }
 
@@ -141,7 +155,7 @@ impl Pool {
         let mut stored = self
             .copies
             .iter()
-            .filter_map(|(copy, _)| copy.read_proposal(tip.height));
+            .filter_map(|it| it.copy.read_proposal(tip.height));
         (self.proposals.get(&tip.digest).cloned()).or_else(|| {
             stored.find(|it| it.tip() == tip && admit_proposal(&self.committee, it).is_ok())
         })
@@ -149,7 +163,7 @@ impl Pool {
 
     /// Returns a valid certificate of the block `tip`, from any source.
     pub(crate) fn find_certificate(&self, tip: Tip) -> Option<Arc<BlockCertificate>> {
-        let stored = (self.copies.iter()).filter_map(|(copy, _)| copy.read_certificate(tip.height));
+        let stored = (self.copies.iter()).filter_map(|it| it.copy.read_certificate(tip.height));
         (self.certificates.get(&tip.height).cloned().into_iter())
             .chain(stored)
             .find(|it| get_certified_tip(it) == tip && it.verify(&self.committee).is_ok())
@@ -186,7 +200,7 @@ impl Pool {
         let stored = self
             .copies
             .iter()
-            .filter_map(|(copy, _)| copy.read_block(tip.height));
+            .filter_map(|it| it.copy.read_block(tip.height));
         std::iter::once(Vec::new())
             .chain(stored.map(|block| block.batches))
             .find_map(assemble_block)

@@ -17,12 +17,12 @@ pub enum Refusal {
         base_height: Height,
     },
     #[error(
-        "{name} shows blocks from {height} on, and the base would start at block {first_height}; add a backup with the blocks in between, or give up the history before block {first_height} with `--partial-source {name}`"
+        "{name} shows history in blocks {first_height} to {last_height} that the base would lack; add a backup that leads from there to the later blocks, or give that history up with `--partial-source {name}`"
     )]
     EarlierBlocks {
         name: String,
-        height: Height,
         first_height: Height,
+        last_height: Height,
     },
     #[error(
         "the sources do not show whether commands after number {0} have executed; state the number of the last command before the disaster with --last-command"

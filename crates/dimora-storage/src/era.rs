@@ -47,17 +47,19 @@ impl InstalledEra {
 
     /// Durably binds the directory to `owner` and to `era`, which it has not yet run in. A start would
     /// restore an unsigned directory, and so cut the blocks of the base that have no certificate.
+    /// `is_restored` says that the caller has just restored the directory, so that it needs no check.
     /// Returns the confirmation, which is the same if the installation is repeated on this directory.
     pub fn install(
         disk: Arc<dyn Disk>,
         cluster: &ClusterFile,
         era: &Era,
         owner: &Owner,
+        is_restored: bool,
         options: &StoreOptions,
     ) -> Result<ReplySignature> {
         let directory = DataDirectory::new(disk, *cluster.cluster_id(), options.seed);
         Staging::finish_interrupted(&directory)?;
-        if inspect_directory(&directory, cluster, Some(owner))? == Origin::Copy {
+        if !is_restored && inspect_directory(&directory, cluster, Some(owner))? == Origin::Copy {
             restore_in_place(&directory, cluster, options)
                 .map_err(|error| StorageError::RefusedCopy(error.into()))?;
         }

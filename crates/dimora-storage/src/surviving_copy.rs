@@ -19,7 +19,7 @@ use crate::layout::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME, is_store_file};
 use crate::log::LogReader;
 use crate::outcomes::OutcomeLog;
 use crate::staging::open_committed;
-use crate::state::{StoredHistory, read_checkpoint};
+use crate::state::{StoredHistory, StoredState, read_checkpoint};
 
 pub struct SurvivingCopy {
     pub disk: Arc<dyn Disk>,
@@ -91,6 +91,25 @@ impl SurvivingCopy {
             entries: (lost_height.min(checkpoint_height) + 1..end_height).into(),
             outcomes,
         })
+    }
+
+    /// Returns how many entries up to the checkpoint a restore would lack, because no running hash proves them.
+    /// It reads the log once per account.
+    pub fn count_unproved_entries(&self, cluster: &ClusterFile) -> Result<u64> {
+        let directory = &self.log.directory;
+        let Some(state) = StoredState::read(directory, cluster)? else {
+            return Ok(0);
+        };
+        let history = tolerate_damage(StoredHistory::read(directory))?.flatten();
+        let mut unproved_count = 0u64;
+        for account in state.ledger.list_histories() {
+            let proved_count = history
+                .as_ref()
+                .map(|it| it.count_proved_entries(&account, &self.log));
+            let proved_count = proved_count.transpose()?.unwrap_or(0);
+            unproved_count = unproved_count.saturating_add(account.entry_count - proved_count);
+        }
+        Ok(unproved_count)
     }
 
     /// Returns the first and the last block. Those in between may be missing.

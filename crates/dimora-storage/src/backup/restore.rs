@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use dimora_types::{
-    BlockCertificate, BlockCertificateError, ClusterFile, Height, admit_certificate,
+    BlockCertificate, BlockCertificateError, ClusterFile, Digest, Height, Tip, admit_certificate,
 };
 
 use super::divergence::{Divergence, find_divergence};
@@ -35,15 +35,15 @@ use crate::staging::{RetiredFiles, Staging, finish_commit, is_uncommitted, open_
 use crate::state::{StateSource, StoredHistory, StoredState, import_history};
 use crate::verify::{BlockGroups, VerifyError, find_certificate, install_checkpoint, open_log};
 
-/// Each step shortens the restore, and the node serves no earlier entry until it has caught up on it. So only
-/// a resumption uses them (`journal/resumption.md`).
+/// The node serves no earlier entry until it has caught up on these steps. So only a resumption uses
+/// them (`journal/resumption.md`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeferredWork {
     None,
     /// The account history, if the copy starts at block 1. Checking it reads the log once per account.
     History,
-    /// That and the blocks before the checkpoint's segment, which the node fetches from its peers.
-    OldBlocks,
+    /// That and the blocks of lost or damaged segments before the checkpoint, which become gaps.
+    DamagedBlocks,
 }
 
 #[derive(Clone)]
@@ -56,6 +56,9 @@ pub struct RestoreOptions<'a> {
     pub deferred: DeferredWork,
     /// Asks the nodes for a certificate of a block. It is called only if the copy's do not suffice.
     pub fetch_certificate: &'a dyn Fn(Height) -> Option<BlockCertificate>,
+    /// Tells whether the state with this hash follows this block. It is called for the checkpoint of a copy
+    /// without block 1, if no certificate covers that.
+    pub is_trusted_state: &'a dyn Fn(Tip, &Digest) -> bool,
     pub report_height: &'a dyn Fn(Height),
     /// The data directory on which the node last voted. Its journal, its later blocks and its pending
     /// batches are carried over, so that the node votes at once.
@@ -71,6 +74,7 @@ impl Default for RestoreOptions<'_> {
             checks_every_block: true,
             deferred: DeferredWork::None,
             fetch_certificate: &|_| None,
+            is_trusted_state: &|_, _| false,
             report_height: &|_| {},
             previous: None,
             is_cancelled: Arc::default(),
@@ -170,10 +174,13 @@ fn build_directory(
     let previous = previous.map(|disk| PreviousDirectory::open(target.with_disk(disk)));
     let previous = previous.transpose()?;
     let log = Arc::new(LogReader::open(source.clone(), None)?);
-    let earlier_parts = log.split_at_gaps()?;
+    let earlier_parts = match options.deferred {
+        DeferredWork::DamagedBlocks => log.split_at_damage()?,
+        _ => log.split_at_gaps()?,
+    };
     // No hash chain ties the source's segments before a gap to a certificate.
     let dropped_heights = log.exclude_segments_before_archived()?;
-    let mut first_height = log.get_first_height();
+    let first_height = log.get_first_height();
     if !dropped_heights.is_empty() {
         return Err(StorageError::UnarchivedSegments(dropped_heights).into());
     }
@@ -182,19 +189,6 @@ fn build_directory(
         _ if first_height == 1 && options.checks_every_block => None,
         result => result?,
     };
-    let mut omitted_bytes = 0;
-    if let Some(state) = state
-        .as_ref()
-        .filter(|_| options.deferred == DeferredWork::OldBlocks)
-    {
-        // The checkpoint's own block is kept, because its certificate authenticates the state.
-        let ranges = log.list_sealed_ranges().into_iter();
-        for heights in ranges.filter(|heights| heights.end <= state.ledger.height()) {
-            omitted_bytes += source.measure_file(&SEGMENT_NAMES.format_name(heights.start))?;
-            log.forget_segment(heights.start);
-        }
-        first_height = log.get_first_height();
-    }
     open_log(&log, 0, &manifest)?;
     for heights in log.list_sealed_ranges() {
         log.scan_segment(heights.start)?.check_damage()?;
@@ -210,18 +204,19 @@ fn build_directory(
         (Some(state), DeferredWork::History) => state.ledger.height().max(required_height),
         _ => required_height,
     };
-    let (anchor, is_certificate_from_peers) = find_anchor(&log, cluster, desired_height, options)?;
-    let last_height = anchor.as_ref().map_or(0, |anchor| anchor.header.height);
-    if last_height < required_height {
-        return Err(VerifyError::UncertifiedCheckpoint(required_height));
+    let (certificate, is_certificate_from_peers) =
+        find_anchor(&log, cluster, desired_height, options)?;
+    let mut anchor = certificate.map(Anchor::from);
+    if anchor.as_ref().map_or(0, |anchor| anchor.tip.height) < required_height {
+        let trusted = state
+            .as_ref()
+            .and_then(|it| find_trusted_anchor(it, &log, options));
+        anchor = Some(trusted.ok_or(VerifyError::UncertifiedCheckpoint(required_height))?);
     }
+    let last_height = anchor.as_ref().map_or(0, |anchor| anchor.tip.height);
     let carried_bytes = previous.as_ref().map(|it| it.measure_blocks(last_height));
     let required_bytes = source.measure_files(is_store_file)? + carried_bytes.unwrap_or(Ok(0))?;
-    check_space(
-        &*target.disk,
-        required_bytes.saturating_sub(omitted_bytes),
-        None,
-    )?;
+    check_space(&*target.disk, required_bytes, None)?;
     state.take_if(|state| state.ledger.height() > last_height);
     let mut report = RestoreReport {
         first_height,
@@ -250,7 +245,7 @@ fn build_directory(
     }
     if let Some(anchor) = &anchor {
         copy_blocks(&log, target, anchor, &mut executor, cluster, options)?;
-        if executor.ledger().state_hash() != anchor.header.state_hash {
+        if executor.ledger().state_hash() != anchor.state_hash {
             return Err(VerifyError::WrongCheckpoint(report.checkpoint_height));
         }
     }
@@ -282,6 +277,41 @@ fn build_directory(
     report.segment_count = target.list_numbers(SEGMENT_NAMES)?.len() as u64;
     report.copied_bytes = target.measure_files(is_store_file)?;
     Ok(report)
+}
+
+/// The last block to keep, and the state that must follow it.
+struct Anchor {
+    tip: Tip,
+    state_hash: Digest,
+    certificate: Option<Arc<BlockCertificate>>,
+}
+
+impl From<Arc<BlockCertificate>> for Anchor {
+    fn from(certificate: Arc<BlockCertificate>) -> Self {
+        let header = certificate.header;
+        Self {
+            tip: Tip {
+                height: header.height,
+                digest: header.chain_hash,
+            },
+            state_hash: header.state_hash,
+            certificate: Some(certificate),
+        }
+    }
+}
+
+fn find_trusted_anchor(
+    state: &StoredState,
+    log: &LogReader,
+    options: &RestoreOptions<'_>,
+) -> Option<Anchor> {
+    let block = log.find_block(state.ledger.height()).ok()?;
+    let (tip, state_hash) = (block.record.proposal.tip(), state.ledger.state_hash());
+    (options.is_trusted_state)(tip, &state_hash).then_some(Anchor {
+        tip,
+        state_hash,
+        certificate: None,
+    })
 }
 
 /// Returns the certificate of the last block to keep, and true if the peers have supplied it. They
@@ -328,12 +358,12 @@ fn find_anchor(
 fn copy_blocks(
     log: &LogReader,
     target: &DataDirectory,
-    anchor: &Arc<BlockCertificate>,
+    anchor: &Anchor,
     executor: &mut Executor,
     cluster: &ClusterFile,
     options: &RestoreOptions<'_>,
 ) -> Result<(), VerifyError> {
-    let (first_heights, last_height) = (log.list_segments(), anchor.header.height);
+    let (first_heights, last_height) = (log.list_segments(), anchor.tip.height);
     let mut groups = BlockGroups::new(log, cluster, last_height, options.checks_every_block)?;
     let mut appender = LogAppender::create(target, groups.parent().cloned())?;
     let headers = HeaderStore::open(target.clone())?;
@@ -351,7 +381,7 @@ fn copy_blocks(
             }
             appender.add_compact_block(block)?;
             let stored = match height == last_height {
-                true => Some(anchor.clone()),
+                true => anchor.certificate.clone(),
                 false => log.read_certificate(height)?,
             };
             if let Some(certificate) = execution.execute_block(block, stored)? {
@@ -361,7 +391,7 @@ fn copy_blocks(
         }
         (options.report_height)(appender.last_height());
     }
-    if appender.last_proposal().map(|it| it.digest()) != Some(anchor.header.chain_hash) {
+    if appender.last_proposal().map(|it| it.digest()) != Some(anchor.tip.digest) {
         return Err(VerifyError::WrongResult(last_height));
     }
     appender.publish(target, Sequences::default())?;

@@ -78,12 +78,16 @@ impl StoredHistory {
 
     /// Returns true if the running hash proves every entry of the account.
     pub fn is_account_proved(&self, account: &AccountHistory, log: &LogReader) -> Result<bool> {
+        Ok(self.count_proved_entries(account, log)? == account.entry_count)
+    }
+
+    pub fn count_proved_entries(&self, account: &AccountHistory, log: &LogReader) -> Result<u64> {
         let mut proved_count = 0;
         self.check_running_hash(account, log, |_, chunk| {
             proved_count += chunk.entries.len() as u64;
             Ok(())
         })?;
-        Ok(proved_count == account.entry_count)
+        Ok(proved_count)
     }
 
     /// Returns an account with an entry that `derived` lacks or contradicts. If a node serves this history,

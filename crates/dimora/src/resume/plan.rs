@@ -18,6 +18,7 @@ use crate::cluster::{read_public_key, store_updates};
 use crate::files::{OutputFile, get_parent_directory, read_text_file};
 use crate::options::ClusterOptions;
 use crate::output::{Output, format_nodes, format_time, print_diagnostic};
+use crate::scratch::ScratchDirectory;
 
 #[derive(Args)]
 pub struct Options {
@@ -146,8 +147,7 @@ pub fn write_base(
         path.display()
     );
     let context = || format!("cannot write {}", path.display());
-    let directory = tempfile::TempDir::with_prefix_in(".dimora-base-", get_parent_directory(path))
-        .with_context(context)?;
+    let directory = ScratchDirectory::create(Some(get_parent_directory(path)))?;
     let staged_path = directory.path().join("base");
     let plan = plan_era(
         pool,
@@ -196,6 +196,8 @@ pub fn describe_plan(plan: &Plan, cluster: &ClusterFile) -> (Value, String) {
         "base_height": record.base_height(),
         "base_time": format_time(plan.base_time),
         "first_height": plan.first_height,
+        "first_entry_height": plan.first_entry_height,
+        "first_outcome_height": plan.first_outcome_height,
         "is_complete": record.is_complete(),
         "tolerated_fault_count": record.count_tolerated_faults(),
         "current_nodes": plan.current_nodes,
@@ -220,8 +222,9 @@ pub fn describe_plan(plan: &Plan, cluster: &ClusterFile) -> (Value, String) {
     );
     if plan.first_height > 1 {
         text += &format!(
-            "\nThe base starts at block {}, so the era has no older block.",
-            plan.first_height
+            "\nThe base starts at block {}. It may lack entries before block {}, and lacks the outcome \
+             stream before block {}. Those stay only on nodes that keep their directories.",
+            plan.first_height, plan.first_entry_height, plan.first_outcome_height
         );
     }
     (report, text)

@@ -33,6 +33,9 @@ pub struct LossOptions {
     /// Give up the blocks that this source or receipt shows, and that the base cannot keep; repeatable
     #[arg(long = "partial-source", value_name = "PATH")]
     partial_sources: Vec<String>,
+    /// Take the balances in this directory on trust if no certificate covers them; repeatable
+    #[arg(long = "trust-checkpoint", value_name = "PATH")]
+    trusted_sources: Vec<String>,
 }
 
 impl LossOptions {
@@ -44,6 +47,7 @@ impl LossOptions {
             overdraft_sequences: SequenceSet(self.allow_overdraft),
             omits_sealed_commands: self.omit_sealed_commands,
             partial_sources: self.partial_sources,
+            trusted_sources: self.trusted_sources,
             ..PlanOptions::default()
         };
         for path in &self.commands {

@@ -105,7 +105,8 @@ impl RolledBackReceipt {
     /// Returns the text that follows the error's message.
     pub fn format_advice(&self) -> String {
         if let Outcome::Admin(_) = self.outcome {
-            return "; `dimora ledger commands` shows whether the era has repeated the command"
+            return "; the era may have repeated the command, so sign it anew only if `dimora ledger \
+                    commands` does not list it as executed"
                 .to_owned();
         }
         let format_item = |item: &ItemAdvice| {

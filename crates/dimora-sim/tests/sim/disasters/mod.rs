@@ -2,6 +2,7 @@
 
 mod copies;
 mod fixture;
+mod pruned_sources;
 mod records;
 
 use dimora_sim::{CrashKind, DiskDamage, Mix, Property};

@@ -236,7 +236,7 @@ fn empty_node_installs_the_base_of_a_snapshot() -> TestResult {
             let error = plan_era(&pool, Arc::new(SimulatedDisk::default()), &options).err();
             let message = error.expect("the reports show older blocks").to_string();
             assert!(
-                message.contains("report shows blocks from 1 on"),
+                message.contains("report shows history in blocks 1 to"),
                 "{message}"
             );
             options.partial_sources.push("report".to_owned());
@@ -266,7 +266,7 @@ fn empty_node_installs_the_base_of_a_snapshot() -> TestResult {
     Ok(())
 }
 
-/// Each disk lacks one of its first segments. The current disks without a gap are the control.
+/// Each of two copies of a disk has lost one segment, or has damage in it. The first case is the control.
 #[test]
 fn base_has_every_block_that_the_sources_have_together() -> TestResult {
     let mut disaster = Disaster::run_with_options(0, 4, 1, Mix::Transfers)?;
@@ -275,34 +275,67 @@ fn base_has_every_block_that_the_sources_have_together() -> TestResult {
     let mut segment_names = disk.list_files().unwrap();
     segment_names.retain(|name| name.ends_with(".log"));
     segment_names.sort();
-    for (removed_indexes, is_complete) in [
+    for (indexes, is_removed) in [
         ([None, None], true),
-        ([Some(1), None], true),
+        ([Some(1), None], false),
         ([Some(1), Some(0)], true),
+        ([Some(1), Some(0)], false),
+        ([Some(1), Some(1)], true),
         ([Some(1), Some(1)], false),
     ] {
         let mut pool = Pool::new(&cluster);
-        for index in removed_indexes {
+        for index in indexes {
             let disk = Arc::new(disk.fork_disk());
-            index.inspect(|index| disk.remove_file(&segment_names[*index]).unwrap());
-            let copy = SurvivingCopy::open(disk.clone(), &cluster).unwrap();
-            pool.add_report(
-                "report",
-                copy.node,
-                DiskReport::read(&copy, cluster.committee()),
-            );
-            pool.add_disk("disk", disk).unwrap();
-        }
-        let base = SimulatedDisk::default();
-        match plan_era(&pool, Arc::new(base.clone()), &disaster.build_options()) {
-            Ok(plan) => {
-                assert!(is_complete && plan.first_height == 1, "{removed_indexes:?}");
-                if removed_indexes[1].is_some() {
-                    disaster.resume_ledger(&plan, base)?;
+            if let Some(name) = index.map(|index| &segment_names[index]) {
+                let file = disk.open_file(name).unwrap();
+                match is_removed {
+                    true => disk.remove_file(name).unwrap(),
+                    false => file
+                        .write_at(file.get_size().unwrap() / 2, &[0x55; 2000])
+                        .unwrap(),
                 }
             }
-            Err(error) => assert!(!is_complete, "{removed_indexes:?}: {error}"),
+            pool.add_disk("disk", disk).unwrap();
         }
+        let has_gap = indexes == [Some(1); 2];
+        let mut options = disaster.build_options();
+        if has_gap && !is_removed {
+            let error = plan_era(&pool, Arc::new(SimulatedDisk::default()), &options).err();
+            assert!(
+                error
+                    .unwrap()
+                    .to_string()
+                    .contains("disk shows history in blocks")
+            );
+        }
+        // A directory without its node's report can end in blocks that nothing proves.
+        options.partial_sources.push("disk".to_owned());
+        let base = SimulatedDisk::default();
+        let plan = plan_era(&pool, Arc::new(base.clone()), &options).unwrap();
+        let copy = SurvivingCopy::open(Arc::new(base.fork_disk()), &cluster).unwrap();
+        let ranges = copy.list_block_ranges().unwrap();
+        assert_eq!(
+            (*ranges[0].start(), ranges.len()),
+            (1, 1 + usize::from(has_gap)),
+            "{indexes:?}, {is_removed}"
+        );
+        let (mut pool, target) = (Pool::new(&cluster), Arc::new(SimulatedDisk::default()));
+        pool.add_disk("base", Arc::new(base)).unwrap();
+        let (command, key) = (
+            sign_record(&plan, &cluster),
+            derive_test_key(Submitter::Node(NodeId(0))),
+        );
+        install_era(
+            &cluster,
+            &pool,
+            &command,
+            target.clone(),
+            &key,
+            &disaster.store,
+        )
+        .unwrap();
+        let installed = SurvivingCopy::open(target, &cluster).unwrap();
+        assert_eq!(installed.list_block_ranges().unwrap(), ranges);
     }
     Ok(())
 }

@@ -95,6 +95,33 @@ impl LogReader {
     /// log of the contiguous segments before it.
     pub fn split_at_gaps(&self) -> Result<Vec<(Self, Range<Height>)>> {
         self.load_gaps()?;
+        Ok(self.split_at_loaded_gaps())
+    }
+
+    /// Like [`Self::split_at_gaps`], and takes each lost or damaged sealed segment for a gap. It reads them all.
+    pub fn split_at_damage(&self) -> Result<Vec<(Self, Range<Height>)>> {
+        self.load_gaps()?;
+        let mut has_intact_predecessor = false;
+        for heights in self.list_sealed_ranges() {
+            let scan = self.scan_segment(heights.start);
+            let scan = scan.and_then(|scan| scan.check_damage().map(|()| scan));
+            let end_height =
+                tolerate_damage(scan)?.map_or(heights.start, |it| it.last_height() + 1);
+            let is_intact = end_height > heights.start;
+            if !is_intact {
+                self.forget_segment(heights.start);
+            }
+            let gap_starts = &mut self.state.lock().gap_starts;
+            gap_starts.retain(|start| !(heights.start + 1..heights.end).contains(start));
+            if end_height < heights.end && (is_intact || has_intact_predecessor) {
+                gap_starts.insert(end_height);
+            }
+            has_intact_predecessor = is_intact && end_height == heights.end;
+        }
+        Ok(self.split_at_loaded_gaps())
+    }
+
+    fn split_at_loaded_gaps(&self) -> Vec<(Self, Range<Height>)> {
         let split_off = |gap: Range<Height>| {
             let mut first_heights = self.list_segments();
             first_heights.retain(|height| *height < gap.end);
@@ -102,7 +129,7 @@ impl LogReader {
             let (directory, archive) = (self.directory.clone(), self.archive.clone());
             (Self::with_segments(directory, archive, first_heights), gap)
         };
-        Ok(self.list_gaps().into_iter().map(split_off).collect())
+        self.list_gaps().into_iter().map(split_off).collect()
     }
 
     /// Returns the maximal ranges of blocks that the segments' tables list, in ascending order. It reads

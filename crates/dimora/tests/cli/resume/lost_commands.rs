@@ -1,9 +1,9 @@
 //! The commands that a record repeats.
 
-use dimora_types::{Amount, Currency, Money, encode};
+use dimora_types::{Amount, ClusterSpec, Currency, Money, encode};
 
 use super::{DATA_DIRECTORIES, create_backup, remove_directories, run_plan, send_transfer};
-use crate::administration::commands::{CLUSTER, execute_command, run_as_operator};
+use crate::administration::commands::{CLUSTER, create_command, execute_command, run_as_operator};
 use crate::fixture::Fixture;
 
 const FUNDING: &str = "fund --bank bank-2 --amount 7654321.09+EUR --reference TARGET-4711";
@@ -115,6 +115,40 @@ fn lost_node_key_that_the_cluster_file_lacks_enters_the_record() {
             .read_file("new.key.pub")
             .contains(key.as_str().unwrap())
     );
+}
+
+#[test]
+fn lost_retention_rule_and_funding_of_former_operators_are_repeated() {
+    let cluster = Fixture::start_cluster(4);
+    create_backup(&cluster);
+    send_transfer(&cluster, 1);
+    send_transfer(&cluster, 2);
+    let height = &send_transfer(&cluster, 3)["height"];
+    execute_command(
+        &cluster,
+        &format!("set-retention --prune-below-height {height}"),
+    )
+    .expect_code(0);
+    let set_threshold = |threshold: u32| {
+        let spec: ClusterSpec = toml::from_str(&cluster.read_file("cluster.toml")).unwrap();
+        let keys = spec.operators.keys.iter();
+        let keys: String = keys.map(|key| format!(" --operator {key}")).collect();
+        execute_command(
+            &cluster,
+            &format!("set-operators --threshold {threshold} {keys}"),
+        )
+        .expect_code(0);
+    };
+    set_threshold(1);
+    let name = create_command(&cluster, FUNDING);
+    for step in ["sign", "submit"] {
+        run_as_operator(&cluster, 1, &format!("{step} {name}")).expect_code(0);
+    }
+    set_threshold(2);
+    remove_directories(&cluster, &DATA_DIRECTORIES);
+    let options = "--last-command 4 --command command-1.json --command command-3.json";
+    (cluster.run(&format!("local resume --dir . --backup backup {options}"))).expect_code(0);
+    assert_eq!(cluster.get_balance(2), "8654321.09");
 }
 
 #[test]

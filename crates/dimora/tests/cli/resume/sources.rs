@@ -59,26 +59,42 @@ fn plan_refuses_blocks_and_receipts_of_an_era_that_the_cluster_file_lacks() {
     }
 }
 
-#[test]
-fn cluster_file_with_a_later_update_shows_that_copies_of_current_disks_are_old() {
+/// Returns a running cluster, and the arguments of a plan from copies that were made before its last start.
+fn copy_current_disks() -> (Fixture, &'static str) {
     let cluster = Fixture::start_cluster(4);
     send_transfer(&cluster, 1);
     remove_directories(&cluster, &[]);
-    for node in 0..3 {
+    for node in 0..4 {
         let export = format!("resume export --config node-{node}/node.toml --output {node}.report");
         cluster.run(&export).expect_code(0);
     }
     (cluster.run(&format!("backup create node-0/data backup {CLUSTER}"))).expect_code(0);
-    let sources = "backup 0.report 1.report 2.report --last-command 0";
-    assert_eq!(
-        run_plan(&cluster, sources).expect_json(0)["is_complete"],
-        true
-    );
+    let arguments = "backup 0.report 1.report 2.report 3.report --last-command 0";
+    assert!(is_plan_complete(&cluster, arguments));
     cluster.run("local start --dir .").expect_code(0);
+    (cluster, arguments)
+}
+
+fn is_plan_complete(cluster: &Fixture, arguments: &str) -> bool {
+    run_plan(cluster, arguments).expect_json(0)["is_complete"] == true
+}
+
+#[test]
+fn cluster_file_with_a_later_update_shows_that_copies_of_current_disks_are_old() {
+    let (cluster, arguments) = copy_current_disks();
     execute_command(&cluster, "suspend-bank --bank bank-3").expect_code(0);
-    assert_eq!(
-        run_plan(&cluster, sources).expect_json(0)["is_complete"],
-        false
+    assert!(!is_plan_complete(&cluster, arguments));
+}
+
+/// A known issue: both plans have the same input.
+#[test]
+#[should_panic(expected = "old copies count as current disks")]
+fn old_copies_of_disks_do_not_prove_a_plan_complete() {
+    let (cluster, arguments) = copy_current_disks();
+    send_transfer(&cluster, 2);
+    assert!(
+        !is_plan_complete(&cluster, arguments),
+        "old copies count as current disks"
     );
 }
 
@@ -204,4 +220,25 @@ fn installation_continues_after_an_interruption_at_any_file_of_the_move() {
     }
     cluster.run("local start --dir .").expect_code(0);
     assert_eq!(cluster.get_balance(2), "1000000.00");
+}
+
+#[test]
+fn node_whose_key_has_changed_in_the_era_installs_late() {
+    let cluster = Fixture::start_cluster(4);
+    create_backup(&cluster);
+    remove_directories(&cluster, &DATA_DIRECTORIES[1..]);
+    run_plan(&cluster, "backup --last-command 0").expect_code(0);
+    start_era(&cluster, &[1, 2, 3], "");
+    let _nodes = [1, 2, 3].map(|node| NodeProcess::spawn(&cluster, node));
+    (cluster.run_as_bank(1, "account balance --timeout 60s")).expect_code(0);
+    cluster.run("keygen --output new.key").expect_code(0);
+    execute_command(&cluster, "set-node-key --node 0 --public-key new.key.pub").expect_code(0);
+    fs::rename(
+        cluster.get_path("new.key"),
+        cluster.get_path("node-0/node.key"),
+    )
+    .unwrap();
+    install_record(&cluster, 0).expect_code(0);
+    let _node = NodeProcess::spawn(&cluster, 0);
+    (cluster.run(&format!("status --wait 2m {CLUSTER}"))).expect_code(0);
 }
