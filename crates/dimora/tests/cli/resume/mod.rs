@@ -1,5 +1,6 @@
 //! Resumption after the loss of more than f disks.
 
+mod campaign;
 mod kept_state;
 mod lost_commands;
 mod positions;

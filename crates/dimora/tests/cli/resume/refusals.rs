@@ -23,12 +23,12 @@ fn fund_bank(cluster: &Fixture, amount: u32) {
     .expect_code(0);
 }
 
-fn get_next_sequence(cluster: &Fixture) -> Value {
+pub fn get_next_sequence(cluster: &Fixture) -> Value {
     run_as_operator(cluster, 1, "sequence").expect_json(0)["sequence"].take()
 }
 
 /// Signs and submits `action` under the number `sequence`, in the file `early-<sequence>.json`.
-fn submit_early_command(cluster: &Fixture, sequence: u64, action: &str) -> Run {
+pub fn submit_early_command(cluster: &Fixture, sequence: u64, action: &str) -> Run {
     let name = format!("early-{sequence}.json");
     let create = format!("admin create {CLUSTER} --sequence {sequence} -o {name} {action}");
     cluster.run(&create).expect_code(0);
