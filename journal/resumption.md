@@ -31,7 +31,7 @@ has started. So a record with a higher number may replace a file's last update, 
 | any installed node voted from the base | after a second loss, the same record would start its era again, without the payments in between | only an installation from before the start does, and the marker `node.started` holds the era's id |
 | empty disks alone resumed at block 0 | that silently reset every balance | a base of 0 is refused |
 | the blocks between the last certificate and an era's base counted for nothing in the next plan | their receipts had verified as kept | the current base counts like a certificate |
-| the plan left old blocks out of the base if a current disk's oldest block was as old | a snapshot can have left a gap after that block | a report names the oldest block from which its segments' tables have no gap |
+| the plan left old blocks out of the base if a current disk's oldest block was as old | that disk can have a gap, lack later blocks, or be discarded by its installation | the base has every block ([below](#the-plan-accounts-for-everything)) |
 | the era was in every cursor, in each announcement and in a message to clients | three wire changes | cursors have a check of their entry, the peers' handshake has the era's id, and a node without a quorum answers no bank |
 | a client signed its call again with a new nonce | a kept transfer came back as another call's duplicate | it signs the same bytes |
 
@@ -60,6 +60,35 @@ ledger, with 12.5 GB per node, and then hung: the script ended the load generato
 
 The reads from the nodes do not grow with the ledger. Those with `--data` do: both copy and index the id log, and `transfers` executes every block.
 For one bank it now starts at the checkpoint, and checks that bank's stored entries against its running hash. It still executes every block if the hash does not prove them all, or if the bank has over a sixteenth of all entries.
+
+## The plan accounts for everything
+
+Testers showed that the default plan of release 0.3.0 could lose all statements, or book a funding twice. Each case was a place where the plan
+dropped what it could not use, or took a file on trust. The times above are from before this change.
+
+**Blocks.** The plan builds the longest history that it can, and then compares each source with the result. One comparison catches a wrong choice of
+source, an unknown era, damage and a missing link alike. A difference is a refusal and not a warning, and all refusals come at once, since each attempt copies the ledger.
+
+**Commands.** Each number from the base's next one to the operators' last one has a command, a rejection, an earlier era's decision or a waiver.
+The option is not required with f+1 current disks, whose guarantee covers commands as it does transfers.
+
+The whole log is now copied. Alternately with 0.3.0, on 4 cores of a host with a load of 60, from two reports and one directory:
+
+| transfers | base, 0.3.0 and now | plan, 0.3.0 | plan, now | installation, 0.3.0 | installation, now |
+|---|---|---|---|---|---|
+| 8,500 | 3 MB | 0.35, 0.48, 0.48 s | 0.53, 0.49, 0.50 s | 0.30, 0.51, 0.40 s | 0.44, 0.51, 0.44 s |
+| 5.0 million | 303 and 557 MB | 2.9, 2.9, 3.3 s | 4.5, 3.9, 3.9 s | 3.5, 2.6, 3.1 s | 4.0, 3.6, 3.5 s |
+
+The difference grows with the log. The 103 million transfers that took 12 s in memory were not measured again.
+
+Two wrong guesses:
+
+- An installation restored its directory a second time, because the first restore leaves it unsigned. With block 1 in the base, that executed every block and checked
+  every signature. Skipping it exposed that a pruning node deleted block 1 before it had rebuilt its entries, and lost them all. The pruner now waits for that rebuild.
+- Entries looked comparable by height, like blocks. But every restore of a pruned log loses each account's first partial chunk, so the sources are ranked by their number of proved entries.
+
+A pruned ledger still loses those entries, and the outcomes and headers before its checkpoint. Nothing certifies a block's events, and the record's released
+encoding has no field in which the operators could vouch for them.
 
 ## A bare sequence number
 
