@@ -37,4 +37,4 @@ Each part of the fix was switched off in turn. The figures are the failing seeds
 | the count of holders | 0 | 0 | 1 |
 | the greater retention | 0 | 0 | 39 |
 
-Without the listing 14 of the 80 seeds fail, and without the exact index 2. With the whole fix, 300 seeds of each test pass (`DIMORA_SEED_COUNT=300`). The generator has no administration, evidence or details, which read no record.
+Without the listing 14 of the 80 seeds fail, and without the exact index 2. With the whole fix, 600 seeds of each test pass (`DIMORA_SEED_COUNT=600`). The generator has no administration, evidence or details, which read no record.
