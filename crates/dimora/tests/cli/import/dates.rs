@@ -387,3 +387,26 @@ fn chain_that_the_record_limit_has_failed_names_that_cause() {
         assert_eq!(has_cause, index == 1, "{answer}");
     }
 }
+
+/// The gateway dates the first transfer again and resends it, after the second has executed.
+#[test]
+#[should_panic(expected = "the bulk call has executed out of order")]
+fn bulk_call_with_a_closed_and_an_open_time_executes_in_order() {
+    let fixture = Fixture::start_cluster(4);
+    let gateway = Gateway::start(&fixture, 1);
+    let closed_time = read_wall_clock().saturating_sub(HOUR);
+    close_creation_time(&fixture, &gateway, closed_time);
+    let open_time = closed_time.saturating_sub(HOUR);
+    let mut transfers = [build_body("A", closed_time), build_body("B", open_time)];
+    transfers[0]["amount"] = json!("900000");
+    transfers[1]["amount"] = json!("200000");
+    let answer = gateway.post_json(
+        "/v1/bulk-transfers",
+        &json!({ "transfers": transfers }),
+        200,
+    );
+    assert_eq!(
+        answer["transfers"][0]["status"], "settled",
+        "the bulk call has executed out of order"
+    );
+}
