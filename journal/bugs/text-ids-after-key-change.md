@@ -6,7 +6,7 @@
 
 **Cause.** Without a secret file, the notes' secret was derived from the current signing key, and a note that did not decrypt was dropped.
 
-**Fix.** The first note creates the secret file. A JSON or text entry whose note does not decrypt has `text_id_error`. CSV and camt.053 have no such field, and omit the id.
+**Fix.** The first note creates the secret file. Every form of a statement marks an entry whose note does not decrypt.
 
 **Cost.** One write of the file per machine. In a read-only directory the payment goes on without it, and only a gateway logs that.
 

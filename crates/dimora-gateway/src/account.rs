@@ -1,15 +1,12 @@
 //! Balances and statement pages in the JSON form that the gateway and the command line share.
 
-use dimora_client::{
-    Client, ClientError, EntrySelection, PeriodReader, UnreadableDetails, Verified,
-};
+use dimora_client::{Client, ClientError, EntrySelection, PeriodReader, Verified};
 use dimora_types::{AccountState, Currency, Direction, Outcome, Query, ReasonCode, TransferId};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::banks::BankResolver;
-use crate::id_note::has_own_note;
 use crate::resolved_entry::{ResolvedEntry, resolve_entries};
 use crate::time::format_time;
 
@@ -156,6 +153,7 @@ pub struct ReturnOf {
 
 impl From<ResolvedEntry> for Entry {
     fn from(resolved: ResolvedEntry) -> Self {
+        let text_id_error = resolved.get_text_id_error();
         let entry = resolved.entry;
         let details = resolved.details.transpose();
         let extras = entry.extras;
@@ -167,8 +165,7 @@ impl From<ResolvedEntry> for Entry {
             kind: entry.kind.as_str(),
             direction: format_direction(entry.direction),
             id: entry.id,
-            text_id_error: (resolved.text_id.is_none() && has_own_note(&entry))
-                .then_some(UnreadableDetails::KeyMissing.as_str()),
+            text_id_error,
             text_id: resolved.text_id,
             counterparty: resolved.counterparty.map(|bank| bank.name.to_string()),
             amount: entry.amount.format(entry.currency),

@@ -22,6 +22,14 @@ pub struct ResolvedEntry {
     pub business_day: Option<Day>,
 }
 
+impl ResolvedEntry {
+    /// Returns why `text_id` is absent although the entry has one.
+    pub fn get_text_id_error(&self) -> Option<&'static str> {
+        (self.text_id.is_none() && has_own_note(&self.entry))
+            .then_some(UnreadableDetails::KeyMissing.as_str())
+    }
+}
+
 /// Returns the result of `convert` for each entry. A large page is converted on several threads.
 pub async fn resolve_entries<Output: Send + 'static>(
     banks: &BankResolver,

@@ -102,6 +102,7 @@ fn add_csv_row(text: &mut String, resolved: &ResolvedEntry) {
     } else {
         ""
     };
+    let text_id_error = resolved.get_text_id_error().map(|it| format!("#{it}"));
     let cells = [
         &entry.sequence.to_string(),
         &format_time(entry.time),
@@ -113,7 +114,11 @@ fn add_csv_row(text: &mut String, resolved: &ResolvedEntry) {
         entry.currency.as_str(),
         &entry.balance.format(entry.currency),
         &escape_formula(entry.reference.as_str()),
-        &escape_formula(resolved.text_id.as_deref().unwrap_or_default()),
+        &escape_formula(
+            (resolved.text_id.as_deref())
+                .or(text_id_error.as_deref())
+                .unwrap_or_default(),
+        ),
     ];
     append_row(text, &cells);
 }

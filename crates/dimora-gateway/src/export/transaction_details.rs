@@ -128,6 +128,12 @@ fn add_references(xml: &mut XmlBuilder, resolved: &ResolvedEntry, payment_ids: O
             xml.add_text("Ref", &String::from_iter(part));
         });
     }
+    if let Some(error) = resolved.get_text_id_error() {
+        xml.add_element("Prtry", |xml| {
+            xml.add_text("Tp", "TextIdError");
+            xml.add_text("Ref", error);
+        });
+    }
 }
 
 /// An id is unique only among one payer's transfers. The owner's own transfers keep it, as in

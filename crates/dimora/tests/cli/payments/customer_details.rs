@@ -293,4 +293,12 @@ fn text_ids_outlast_a_new_signing_key_and_a_missing_secret_is_reported() {
     assert_eq!(read_text_id(), json!(["INV-1", null]));
     fs::remove_file(fixture.get_path(PAYER_SECRET)).unwrap();
     assert_eq!(read_text_id(), json!([null, "details_key_missing"]));
+    for (format, expected) in [
+        ("csv", ",#details_key_missing"),
+        ("camt053", "<Tp>TextIdError</Tp>"),
+    ] {
+        let access = "--cluster cluster.toml --key banks/bank-11.key";
+        let export = fixture.run(&format!("account statement --format {format} {access}"));
+        assert!(export.stdout.contains(expected), "{export:?}");
+    }
 }
