@@ -16,5 +16,5 @@ Keeping the previous checkpoint until the next is certified would also have to k
 **Cost.** Two peer messages. The headers are not held until agreement covers them, as entries are. So f hostile nodes and a correct one that a stolen key has misled
 (`docs/threat-model.md`, a missed revocation) can pass that node's chain on. The joining node signs nothing on it, and halts at the first commit, as the other does.
 
-**Tests.** `pruned_peers::bare_quorum_resumes_after_a_power_loss_although_it_needs_nodes_behind_the_pruned_log` in `dimora-sim`, whose nodes can now prune, and
+**Tests.** `pruned_peers::bare_quorum_resumes_*` in `dimora-sim`, whose nodes can now prune, and
 `offer_without_replies_needs_the_same_header_from_f_plus_1_peers` in `dimora-storage`.

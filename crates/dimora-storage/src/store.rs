@@ -75,9 +75,8 @@ impl Store {
         if let Some(height) = snapshot_height {
             finish_installation(&log, height)?;
         }
-        let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
-        bound_history_loss(executor.shared_state(), first_height, last_height)?;
-        headers.bound_unconfirmed(last_height)?;
+        bound_history_loss(executor.shared_state(), &log)?;
+        headers.bound_unconfirmed(log.get_last_height())?;
         if let Some(owner) = &options.owner {
             owner.check_key(cluster, executor.ledger().directory())?;
         }

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use dimora_types::{BankId, Currency, Height, RuleVersion};
+use dimora_types::{BankId, Currency, Height};
 
 use super::Reader;
-use crate::error::{Result, tolerate_damage};
+use crate::error::Result;
 use crate::state::{
     CHUNK_ENTRY_COUNT, ChunkEntry, bound_dropped_entries, decode_chunk, find_stored_height,
 };
@@ -102,7 +102,7 @@ impl Reader {
             return Ok(None);
         }
         let mut low = self.get_first_retained_height();
-        if self.is_after_upgrade(low)? {
+        if self.log.is_after_format_2(low)? {
             return Ok(Some(low));
         }
         let bound = bound_dropped_entries(&self.state.history, bank, currency);
@@ -111,7 +111,7 @@ impl Reader {
         };
         while low < high {
             let height = low.midpoint(high);
-            match self.is_after_upgrade(height)? {
+            match self.log.is_after_format_2(height)? {
                 true => high = height,
                 false => low = height + 1,
             }
@@ -135,18 +135,14 @@ impl Reader {
         );
         let first_height = self.get_first_retained_height();
         let height = match self.record_damage(result)? {
-            Some(None) if self.has_lost_history() && self.is_after_upgrade(first_height)? => {
+            Some(None)
+                if self.has_lost_history() && self.log.is_after_format_2(first_height)? =>
+            {
                 Some(self.state.history.lock_entries().get_max_lost_height())
             }
             height => height.flatten(),
         };
         Ok(height.map(|height| height.max(first_height)))
-    }
-
-    /// Format 2 has recorded no loss, and has executed no block of rule version 3.
-    fn is_after_upgrade(&self, height: Height) -> Result<bool> {
-        let block = tolerate_damage(self.log.find_block(height))?;
-        Ok(block.is_some_and(|it| it.record.proposal.rule_version >= RuleVersion::V3))
     }
 
     /// Returns true if the entry belongs to a pruned block, or is absent without a recorded loss.

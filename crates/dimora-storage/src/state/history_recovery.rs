@@ -11,6 +11,7 @@ use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::index::{Run, remove_runs};
 use crate::layout::{HISTORY_NAME, HISTORY_RUN_NAMES, PRUNED_MARKER_NAME, SEGMENT_NAMES};
+use crate::log::LogReader;
 use crate::options::StoreOptions;
 
 /// Set in `lost_height` until the log is open, and the loss can be extended to its end.
@@ -25,11 +26,8 @@ fn get_known_height(lost_height: Height) -> Height {
 }
 
 /// Records the losses that the start has found, given the blocks of the log.
-pub(crate) fn bound_history_loss(
-    state: &SharedState,
-    first_height: Height,
-    last_height: Height,
-) -> Result<()> {
+pub(crate) fn bound_history_loss(state: &SharedState, log: &LogReader) -> Result<()> {
+    let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
     let mut history = state.history.lock_entries();
     if history.lost_height & UNBOUNDED_LOSS_FLAG != 0 {
         history.lost_height = get_known_height(history.lost_height).max(last_height);
@@ -43,6 +41,10 @@ pub(crate) fn bound_history_loss(
     }
     // Only the first start after an upgrade, or a node that fetches older blocks, lacks the marker.
     if state.retention.has_pruned() || !(1..first_height).contains(&history.lost_height) {
+        return Ok(());
+    }
+    // The search takes a chunk that a fetch has replaced for a hole.
+    if log.is_after_format_2(first_height)? {
         return Ok(());
     }
     history.unchecked_height = last_height;

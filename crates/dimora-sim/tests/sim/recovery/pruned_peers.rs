@@ -84,6 +84,54 @@ fn bare_quorum_resumes_after_a_power_loss_although_it_needs_nodes_behind_the_pru
     Ok(())
 }
 
+/// The lagging nodes stop at different blocks, any f others stay down, and power fails again during the joins.
+/// `PRUNING_SEED_COUNT` selects a longer campaign.
+#[test]
+fn bare_quorum_resumes_after_random_power_losses_beside_pruning() -> TestResult {
+    let seed_count = std::env::var("PRUNING_SEED_COUNT").map_or(6, |text| text.parse().unwrap());
+    let mut snapshot_count = 0;
+    for (seed, node_count) in (0..seed_count).zip([4, 4, 7].into_iter().cycle()) {
+        eprintln!("seed {seed}");
+        let mut random = Random::new(seed);
+        let mut config = build_pruning_config(seed, node_count, 1 + random.draw_index(4));
+        config.store.checkpoint_block_count = random.choose_value(&[1, 7, 64]);
+        let (mut simulation, load) = start_cluster(config)?;
+        let nodes: Vec<_> = simulation.committee().nodes().collect();
+        let max_faulty = node_count / 3;
+        let lagging_count = 1 + random.draw_index(max_faulty);
+        let lagging_nodes = random.choose_subset(nodes.clone(), lagging_count);
+        for node in &lagging_nodes {
+            simulation.crash_node(*node, CrashKind::PowerLoss);
+            simulation.run_for(random.draw_duration(0..=8000))?;
+        }
+        simulation.run_for(random.draw_duration(2000..=8000))?;
+        let mut current_nodes = nodes.clone();
+        current_nodes.retain(|node| !lagging_nodes.contains(node));
+        let down_nodes = random.choose_subset(current_nodes.clone(), max_faulty);
+        for node in &current_nodes {
+            simulation.run_for(random.draw_duration(0..=30))?;
+            if down_nodes.contains(node) || random.draw_bool(0.8) {
+                simulation.crash_node(*node, CrashKind::PowerLoss);
+            }
+        }
+        simulation.stop_load(load);
+        let mut running_nodes = nodes;
+        running_nodes.retain(|node| !down_nodes.contains(node));
+        (running_nodes.iter()).for_each(|node| simulation.start_node(*node));
+        for _ in 0..random.draw_index(4) {
+            simulation.run_for(random.draw_duration(500..=5000))?;
+            let node = random.choose_value(&running_nodes);
+            simulation.restart_node(node, CrashKind::PowerLoss, random.draw_duration(0..=500));
+        }
+        simulation.run_for(from_s(1))?;
+        simulation.check_progress(from_s(60))?;
+        simulation.audit_stores()?;
+        snapshot_count += simulation.record().fetched_snapshot_count;
+    }
+    assert!(snapshot_count >= seed_count / 2, "{snapshot_count}");
+    Ok(())
+}
+
 /// Counts the fetches that the function selects.
 struct CountFetches(Arc<AtomicUsize>, fn(&Fetch) -> bool);
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use dimora_types::{Block, BlockCertificate, BlockHeader, Height, SignedProposal};
+use dimora_types::{Block, BlockCertificate, BlockHeader, Height, RuleVersion, SignedProposal};
 use parking_lot::Mutex;
 
 use super::archive_list::ArchiveList;
@@ -255,6 +255,12 @@ impl LogReader {
     pub fn find_block(&self, height: Height) -> Result<StoredBlock> {
         let (file, offset) = self.locate_block(height)?;
         StoredBlock::read(file, offset, height)
+    }
+
+    /// Format 2 has recorded no loss of history, and has executed no block of rule version 3.
+    pub fn is_after_format_2(&self, height: Height) -> Result<bool> {
+        let block = tolerate_damage(self.find_block(height))?;
+        Ok(block.is_some_and(|it| it.record.proposal.rule_version >= RuleVersion::V3))
     }
 
     /// Like [`Self::find_block`], for a caller that reads a few requests from each of many blocks.

@@ -42,6 +42,8 @@ pub(super) struct HistoryFetcher {
     pass: Option<Pass>,
     next_pass_at: Duration,
     pass_delay: Duration,
+    /// The oldest block from which nothing was missing at the last call.
+    first_complete_height: Height,
 }
 
 /// One visit of all missing evidence, then of all accounts, and then of the missing outcomes.
@@ -74,6 +76,7 @@ impl HistoryFetcher {
             pass: None,
             next_pass_at: Duration::ZERO,
             pass_delay: MIN_PASS_DELAY,
+            first_complete_height: Height::MAX,
         }
     }
 
@@ -109,6 +112,13 @@ impl HistoryFetcher {
                 history.advance_merges()?;
             }
         }
+        // A new loss must not wait for the delay that an older one, which no peer can supply, has built up.
+        let first_complete_height = self.reader.get_coverage().get_first_complete_height();
+        if first_complete_height > self.first_complete_height {
+            self.pass_delay = MIN_PASS_DELAY;
+            self.next_pass_at = self.next_pass_at.min(now + MIN_PASS_DELAY);
+        }
+        self.first_complete_height = first_complete_height;
         let pass = self.pass.take();
         let pass = pass.or_else(|| (now >= self.next_pass_at).then(|| self.plan_pass(now))?);
         let Some(mut pass) = pass else {

@@ -381,7 +381,8 @@ fn no_changed_bit_in_the_chunks_of_a_sole_holder_gives_a_wrong_entry() {
 fn history_that_no_peer_holds_is_missing_but_not_awaited() {
     let script = Script::generate_undated(60, 24);
     let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
-    let reader = join_pruned_peers(&mut peers, &disk, 45).reader;
+    let mut store = join_pruned_peers(&mut peers, &disk, 45);
+    let reader = store.reader.clone();
     let mut fetcher = create_history_fetcher(&peers, &reader);
     let omit_history = |_, mut response| {
         if let StateResponse::Chunks { list, .. } = &mut response {
@@ -391,10 +392,19 @@ fn history_that_no_peer_holds_is_missing_but_not_awaited() {
         }
         deny_history(response)
     };
-    (peers.serve_fetcher(&mut fetcher, 30, &omit_history)).unwrap();
+    (peers.serve_fetcher(&mut fetcher, 600, &omit_history)).unwrap();
     assert!(reader.lacks_history() && !reader.is_refilling());
     assert!(reader.has_lost_outcomes(40..42) && !reader.has_lost_outcomes(41..47));
     assert_eq!(reader.get_coverage().get_first_complete_height(), 41);
+
+    // A later loss is awaited again, and fetched without the delay of those passes.
+    store.executor.write_checkpoint().unwrap();
+    flip_bit(&disk, "outcomes-000000000041.dat", 100);
+    let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+    while maintenance.scrub_next_segment().unwrap() != ScrubStep::PassComplete {}
+    assert!(reader.is_refilling());
+    (peers.serve_fetcher(&mut fetcher, 20, &pass_response)).unwrap();
+    check_history(&peers, &reader, 45);
 }
 
 /// Each file that holds history is damaged or deleted on a node whose peers have pruned block 1.
