@@ -26,6 +26,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// or a slow link, which further copies delay further.
 const WIDENING_DELAY_FACTOR: u32 = 4;
 
+/// Answers share a slow link unequally, so the last one gets this multiple of the time of the first.
+const LINK_TIME_FACTOR: u32 = 3;
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(60);
+
 /// When a query ends with [`Refusal::Pruned`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PruningQuorum {
@@ -50,6 +54,10 @@ struct QueryRound<'a, T> {
     /// The nodes to ask next, each with the delay before that.
     candidates: VecDeque<(NodeId, Option<Duration>)>,
     attempts: FuturesUnordered<BoxFuture<'a, Attempt<T>>>,
+    /// The node of each attempt in progress, with its download time at the start of the attempt.
+    start_download_times: Vec<(NodeId, Duration)>,
+    /// For how long f+1 answers have been arriving. One of them is a correct node's, so the link is the cause.
+    link_time: Duration,
     answers: Vec<(NodeId, Option<PublicKey>, T)>,
     failures: NodeFailures,
 }
@@ -64,6 +72,8 @@ impl<'a, T: Send + 'a> QueryRound<'a, T> {
             extract,
             candidates: ranking.into_iter().map(|node| (node, None)).collect(),
             attempts: FuturesUnordered::new(),
+            start_download_times: Vec::new(),
+            link_time: Duration::ZERO,
             answers: Vec::new(),
             failures: NodeFailures::default(),
         }
@@ -89,15 +99,42 @@ impl<'a, T: Send + 'a> QueryRound<'a, T> {
                 }
             };
             self.attempts.push(attempt.boxed());
+            let session = self.client.session();
+            let download_time = session.inspect(|dispatcher, _| dispatcher.get_download_time(node));
+            self.start_download_times.push((node, download_time));
         }
     }
 
-    /// Records the next result. Returns false if none has arrived by `deadline`.
+    fn update_link_time(&mut self) {
+        let mut times: Vec<_> = self.client.session().inspect(|dispatcher, _| {
+            let attempts = self.start_download_times.iter();
+            let times = attempts.map(|(node, start)| dispatcher.get_download_time(*node) - *start);
+            times.collect()
+        });
+        times.sort();
+        let weak_quorum = self.client.cluster().committee().weak_quorum();
+        let link_time = times.into_iter().nth_back(weak_quorum - 1);
+        self.link_time = self.link_time.max(link_time.unwrap_or_default());
+    }
+
+    fn postpone(&self, deadline: Instant) -> Instant {
+        deadline + (LINK_TIME_FACTOR * self.link_time).min(MAX_POSTPONEMENT)
+    }
+
+    /// Records the next result. Returns false if none has arrived by `deadline`, which a slow link postpones.
     async fn receive_result(&mut self, deadline: Instant) -> bool {
-        let Ok(Some(attempt)) = timeout_at(deadline, self.attempts.next()).await else {
-            return false;
+        let attempt = loop {
+            let result = timeout_at(self.postpone(deadline), self.attempts.next()).await;
+            self.update_link_time();
+            match result {
+                Ok(Some(attempt)) => break attempt,
+                Err(_) if Instant::now() < self.postpone(deadline) => {}
+                _ => return false,
+            }
         };
         let node = attempt.node;
+        self.start_download_times
+            .retain(|(other, _)| *other != node);
         self.failures.0.retain(|(other, _)| *other != node);
         match attempt.result {
             Ok(answer) => self.answers.push((node, attempt.key, answer)),
@@ -159,7 +196,8 @@ impl Client {
     ) -> Result<T, ClientError> {
         let weak_quorum = self.cluster().committee().weak_quorum();
         let mut round = QueryRound::new(self, query, extract);
-        let (mut spare_count, mut widening_delay) = (0, self.resend_delay());
+        let round_trip = (self.session()).inspect(|dispatcher, _| dispatcher.get_min_round_trip());
+        let (mut spare_count, mut widening_delay) = (0, self.resend_delay() + round_trip);
         let mut widen_at = Instant::now() + widening_delay;
         loop {
             let answers = || round.answers.iter().map(|(.., answer)| answer);
@@ -178,7 +216,7 @@ impl Client {
             }
             round.start_attempts(weak_quorum + spare_count - match_count);
             if !round.receive_result(widen_at.min(deadline)).await {
-                if round.count_open_nodes() == 0 || Instant::now() >= deadline {
+                if round.count_open_nodes() == 0 || Instant::now() >= round.postpone(deadline) {
                     return Err(round.into_error());
                 }
                 spare_count += weak_quorum - 1;

@@ -13,6 +13,9 @@ use crate::handshake::{adopt_page, connect_to_node};
 use crate::send_queue::SendQueue;
 use crate::session::{ConnectionId, Session};
 
+/// The part of a large message that counts as progress. It is about half of a full TLS record.
+const PROGRESS_BYTES: usize = 8 << 10;
+
 pub(crate) async fn run_connection(session: Arc<Session>, id: ConnectionId, queue: Arc<SendQueue>) {
     let Err(ConnectionError(failure)) = serve_connection(&session, id, queue).await;
     tracing::debug!(node = %id.node, %failure, "connection ended");
@@ -75,6 +78,11 @@ async fn read_messages(
     let node = id.node;
     let mut answer_count = 0;
     loop {
+        while let Some(byte_count) = reader.read_frame_part(PROGRESS_BYTES).await? {
+            session.update_from(id, |state, now| {
+                state.handle_download_progress(node, byte_count, now)
+            });
+        }
         let message = reader.read_message().await?;
         session.context.check_fork()?;
         answer_count += match &message {

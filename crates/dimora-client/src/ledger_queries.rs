@@ -16,12 +16,16 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::agreement::PruningQuorum;
 use crate::client::Client;
 use crate::cursor::AccountId;
+use crate::download_window::DownloadPermit;
 use crate::error::ClientError;
 use crate::history::AccountHistory;
 use crate::node_queries::build_answer_failure;
 
 /// The delay before a node that lacked a block is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The downlink is idle in a resend delay in which less arrives.
+const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
 impl Client {
     /// Returns the first success of `verify` on a node's answer to [`LedgerQuery::Extract`].
@@ -35,14 +39,17 @@ impl Client {
         let verify = &verify;
         let fetch =
             |node| async move { verify(self.download_extract(node, day, min_height).await?).await };
-        Ok(self.fetch_from_any_node(ranking, fetch).await?.1)
+        let permit = (self.session().download_window.acquire(EXTRACT_PAGE_BYTES)).await;
+        Ok(self.fetch_from_any_node(ranking, &permit, fetch).await?.1)
     }
 
-    /// Returns the first success of `fetch`, with its node. It asks one more of `nodes` after each failure
-    /// and each resend delay.
+    /// Returns the first success of `fetch`, with its node. It asks one more of `nodes` after each failure,
+    /// after each resend delay in which the downlink was idle, and when the download is overdue. The timeout
+    /// does not end a download that is arriving.
     pub(crate) async fn fetch_from_any_node<T, F: Future<Output = Result<T, NodeFailure>>>(
         &self,
         nodes: Vec<NodeId>,
+        permit: &DownloadPermit,
         fetch: impl Fn(NodeId) -> F,
     ) -> Result<(NodeId, T), ClientError> {
         let attempt = |(node, delay): (NodeId, Duration)| {
@@ -59,20 +66,40 @@ impl Client {
             .collect();
         let (mut attempts, mut failures) = (FuturesUnordered::new(), NodeFailures::default());
         let timeout = self.timeout();
-        let deadline = Instant::now() + timeout;
+        let session = self.session();
+        let count_bytes = || session.inspect(|dispatcher, _| dispatcher.get_downloaded_bytes());
+        let started_at = Instant::now();
+        let (mut deadline, mut overdue_delay) = (started_at + timeout, permit.max_duration);
+        let mut needs_attempt = true;
         while Instant::now() < deadline {
-            attempts.extend(candidates.pop_front().map(&attempt));
-            let widen_at = deadline.min(Instant::now() + self.resend_delay());
-            match timeout_at(widen_at, attempts.next()).await {
+            if needs_attempt {
+                attempts.extend(candidates.pop_front().map(&attempt));
+            }
+            let round_trip = session.inspect(|dispatcher, _| dispatcher.get_min_round_trip());
+            let (interval, start_bytes) = (self.resend_delay() + 2 * round_trip, count_bytes());
+            let check_at = deadline.min(Instant::now() + interval);
+            needs_attempt = true;
+            match timeout_at(check_at, attempts.next()).await {
                 Ok(Some((node, Ok(value)))) => return Ok((node, value)),
                 Ok(Some((node, Err(failure)))) => {
-                    if matches!(&failure, NodeFailure::Refused(it) if it.is_transient()) {
+                    if matches!(&failure, NodeFailure::Refused(it) if it.is_transient())
+                        && started_at.elapsed() < timeout
+                    {
                         candidates.push_back((node, RETRY_DELAY));
                     }
                     failures.0.retain(|(other, _)| *other != node);
                     failures.0.push((node, failure));
                 }
+                Ok(None) if started_at.elapsed() >= timeout => break,
                 Ok(None) => return Err(ClientError::NoQuorum { failures }),
+                // The dispatcher ends each attempt that makes no progress itself.
+                Err(_) if count_bytes() >= start_bytes + MIN_PROGRESS_BYTES => {
+                    deadline = Instant::now() + timeout;
+                    needs_attempt = started_at.elapsed() >= overdue_delay;
+                    if needs_attempt {
+                        overdue_delay = 2 * started_at.elapsed();
+                    }
+                }
                 Err(_) => {}
             }
         }

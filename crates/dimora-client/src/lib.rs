@@ -41,6 +41,7 @@ mod connection;
 mod context;
 mod cursor;
 mod details;
+mod download_window;
 mod entry_tail;
 mod era_check;
 mod error;

@@ -13,17 +13,19 @@ use dimora_types::{
     count_range_blocks, decode_block_content,
 };
 use futures::{Stream, StreamExt as _, TryStreamExt as _, stream};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::agreement::PruningQuorum;
 use crate::client::Client;
+use crate::download_window::DownloadPermit;
 use crate::error::ClientError;
 use crate::node_queries::build_answer_failure;
 use crate::stream_position::StreamPosition;
 
 /// The pause before the nodes are asked for new blocks.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The ranges in flight. They cover about 45,000 single transfers per round trip.
+/// The ranges in memory. The download window decides how many of them are in flight.
 const CONCURRENT_RANGE_COUNT: usize = 16;
 
 /// A block's verified outcomes, in the order of execution.
@@ -100,8 +102,11 @@ impl Client {
         stream::try_unfold((start, 0), fetch_page)
             .try_flatten()
             .map(move |summaries: Result<_, ClientError>| {
-                let sources = sources.clone();
-                async move { self.fetch_blocks(summaries?, &sources).await }
+                let task = summaries.map(|it| self.spawn_download(it, sources.clone()));
+                async move {
+                    let result = task?.join_next().await.and_then(Result::ok);
+                    result.unwrap_or(Err(ClientError::Closed))
+                }
             })
             .buffered(CONCURRENT_RANGE_COUNT)
     }
@@ -150,16 +155,35 @@ impl Client {
         Ok(summaries)
     }
 
+    /// A download has its own task, so that it neither times out nor holds the window while the caller does
+    /// not poll the stream. The set aborts it on drop.
+    fn spawn_download(
+        &self,
+        summaries: Arc<[BlockSummary]>,
+        sources: Arc<Mutex<ContentSources>>,
+    ) -> JoinSet<Result<Vec<DecidedBlock>, ClientError>> {
+        let max_bytes: u64 = summaries.iter().map(|it| it.max_content_bytes).sum();
+        let permit = self.session().download_window.acquire(max_bytes as usize);
+        let (client, mut task) = (self.clone(), JoinSet::new());
+        let download = async move { client.fetch_blocks(summaries, permit.await, &sources).await };
+        task.spawn_on(download, &self.session().runtime);
+        task
+    }
+
     async fn fetch_blocks(
         &self,
         summaries: Arc<[BlockSummary]>,
+        permit: DownloadPermit,
         sources: &Mutex<ContentSources>,
     ) -> Result<Vec<DecidedBlock>, ClientError> {
         let lock_sources = || sources.lock().expect("no holder of the lock panics");
         let nodes = lock_sources().list_next_nodes(self.cluster().committee().weak_quorum());
         let first_node = nodes[0];
         let fetch = |node| self.download_blocks(node, summaries.clone());
-        let (node, blocks) = self.fetch_from_any_node(nodes, fetch).await?;
+        let (node, blocks) = self.fetch_from_any_node(nodes, &permit, fetch).await?;
+        permit.record_delivery(
+            (self.session()).inspect(|dispatcher, _| dispatcher.get_min_round_trip()),
+        );
         if node != first_node {
             lock_sources().demote_node(first_node);
         }

@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::config::ClientConfig;
 use crate::connection::run_connection;
 use crate::context::ClusterContext;
+use crate::download_window::DownloadWindow;
 use crate::error::ClientError;
 use crate::query_size::QuerySize;
 use crate::send_queue::SendQueue;
@@ -46,6 +47,7 @@ pub(crate) struct Session {
     pub connect_timeout: Duration,
     pub resend_delay: Duration,
     pub query_size: QuerySize,
+    pub download_window: DownloadWindow,
     pub entry_tail: SharedTail,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
@@ -116,6 +118,7 @@ impl Session {
             connect_timeout: config.connect_timeout,
             resend_delay: config.resend_delay,
             query_size: QuerySize::default(),
+            download_window: DownloadWindow::default(),
             entry_tail: SharedTail::default(),
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),
             runtime: Handle::current(),

@@ -1,7 +1,8 @@
 //! The dispatcher's state, and the start and end of a submission.
 //!
 //! Every submission completes exactly once, with a verified receipt or an error. A pending request
-//! either has a holder, which is a node that it was sent to, or is in `parked`.
+//! either has a holder, which is a node that it was sent to, or is in `parked`. A large request passes
+//! `upload_queue` before it is pending.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,11 +18,13 @@ use crate::error::DispatchError;
 use crate::monitor::{EntryMonitor, OrderCheck};
 use crate::node_set::NodeSet;
 use crate::parked::ParkedRequests;
-use crate::pending::{PendingQuery, PendingRequest};
+use crate::pending::{LARGE_REQUEST_BYTES, PendingQuery, PendingRequest};
 use crate::retries::{EarlierAttempt, FailedRequests};
 use crate::router::Router;
 use crate::spread::RateMeter;
 use crate::statistics::ClientStatistics;
+use crate::upload_queue::UploadQueue;
+use crate::upload_rates::UploadRates;
 
 /// The timer period while a request is overdue or parked.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,6 +41,8 @@ pub struct Dispatcher {
     pub(crate) pending: BTreeMap<u64, PendingRequest>,
     pub(crate) sequences: foldhash::HashMap<Digest, u64>,
     pub(crate) parked: ParkedRequests,
+    pub(crate) upload_queue: UploadQueue,
+    pub(crate) upload_rates: UploadRates,
     pub(crate) backlog_trend: BacklogTrend,
     pub(crate) failed_requests: FailedRequests,
     /// The overdue requests that are being resent.
@@ -45,6 +50,7 @@ pub struct Dispatcher {
     pub(crate) is_next_sample_newest: bool,
     pub(crate) order_checks: Vec<OrderCheck>,
     pub(crate) queries: BTreeMap<u64, PendingQuery>,
+    pub(crate) downloaded_bytes: usize,
     pub(crate) next_sequence: u64,
     /// The time from the submission to the receipt of the last request that got one.
     pub(crate) last_latency: Duration,
@@ -74,12 +80,15 @@ impl Dispatcher {
             pending: BTreeMap::new(),
             sequences: foldhash::HashMap::default(),
             parked: ParkedRequests::default(),
+            upload_queue: UploadQueue::default(),
+            upload_rates: UploadRates::default(),
             backlog_trend: BacklogTrend::default(),
             failed_requests: FailedRequests::default(),
             resent: Vec::new(),
             is_next_sample_newest: false,
             order_checks: Vec::new(),
             queries: BTreeMap::new(),
+            downloaded_bytes: 0,
             next_sequence: 0,
             last_latency: Duration::ZERO,
             last_receipt_at: Duration::ZERO,
@@ -117,7 +126,7 @@ impl Dispatcher {
                 .list_shared_entry_nodes(self.last_tick_at)
                 .count()
                 .max(1),
-            pending_count: self.pending.len(),
+            pending_count: self.pending.len() + self.upload_queue.len(),
             ..self.statistics.clone()
         }
     }
@@ -126,7 +135,7 @@ impl Dispatcher {
     pub fn poll_deadline(&self) -> Option<Duration> {
         let soon = self.last_tick_at + RETRY_INTERVAL;
         let later = self.last_tick_at + self.config.resend_delay;
-        if !self.parked.is_empty() {
+        if !self.parked.is_empty() || self.upload_queue.len() > 0 {
             return Some(soon);
         }
         let handshake_deadline = (self.router).find_handshake_deadline(self.config.connect_timeout);
@@ -147,13 +156,28 @@ impl Dispatcher {
             return pending.calls.push(call);
         }
         let limit = self.config.max_pending_count;
-        if self.pending.len() >= limit {
+        if self.pending.len() + self.upload_queue.len() >= limit {
             let error = DispatchError::TooManyPending { limit };
             return self
                 .router
                 .effects
                 .push_back(Effect::Complete(call, Err(error)));
         }
+        if request.encoded_len() > LARGE_REQUEST_BYTES {
+            self.upload_queue.push(call, request, now);
+            self.start_queued_uploads(now);
+        } else {
+            self.start_request(request, smallvec![call], now);
+        }
+    }
+
+    /// Makes `request` pending, and returns its sequence number.
+    pub(crate) fn start_request(
+        &mut self,
+        request: Arc<SignedRequest>,
+        calls: SmallVec<[CallId; 1]>,
+        now: Duration,
+    ) -> u64 {
         let sequence = self.allocate_sequence();
         self.sequences.insert(request.digest(), sequence);
         let earlier_attempt = self.failed_requests.take_attempt(&request.digest());
@@ -174,13 +198,14 @@ impl Dispatcher {
             failed_holders: NodeSet::default(),
             refusers: NodeSet::default(),
             refusals: Vec::new(),
-            calls: smallvec![call],
+            calls,
         };
         self.pending.insert(sequence, pending);
         if !self.parked.is_empty() || !self.add_holder(sequence, now) {
             self.parked.insert(sequence, &self.pending[&sequence]);
             self.send_parked(now);
         }
+        sequence
     }
 
     pub(crate) fn allocate_sequence(&mut self) -> u64 {
@@ -190,6 +215,7 @@ impl Dispatcher {
 
     pub(crate) fn remove_request(&mut self, sequence: u64) -> Option<PendingRequest> {
         let pending = self.pending.remove(&sequence)?;
+        self.upload_queue.remove_started(sequence);
         self.sequences.remove(&pending.request.digest());
         self.parked.remove(sequence, &pending);
         self.resent.retain(|other| *other != sequence);
@@ -202,11 +228,11 @@ impl Dispatcher {
 
     pub(crate) fn complete(
         &mut self,
-        pending: PendingRequest,
+        calls: SmallVec<[CallId; 1]>,
         result: Result<Receipt, DispatchError>,
     ) {
-        let results = std::iter::repeat_n(result, pending.calls.len());
-        let completions = pending.calls.into_iter().zip(results);
+        let results = std::iter::repeat_n(result, calls.len());
+        let completions = calls.into_iter().zip(results);
         self.router
             .effects
             .extend(completions.map(|(call, result)| Effect::Complete(call, result)));
@@ -214,7 +240,7 @@ impl Dispatcher {
 
     pub(crate) fn fail_request(&mut self, sequence: u64, error: DispatchError) {
         if let Some(pending) = self.remove_request(sequence) {
-            self.complete(pending, Err(error));
+            self.complete(pending.calls, Err(error));
         }
     }
 
@@ -234,6 +260,7 @@ impl Dispatcher {
         while let Some((&sequence, _)) = self.pending.first_key_value() {
             self.fail_request(sequence, DispatchError::Closed);
         }
+        self.fail_queued_uploads(|_, _| Some(DispatchError::Closed));
         for node in self.router.ranking().to_vec() {
             self.router.close(node);
         }

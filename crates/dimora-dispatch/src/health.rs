@@ -60,6 +60,10 @@ pub(crate) struct NodeHealth {
     pub demoted_until: Duration,
     /// A node that answered a query late is asked last before this time.
     pub slow_query_until: Duration,
+    /// See [`Dispatcher::get_download_time`](crate::Dispatcher::get_download_time).
+    pub download_time: Duration,
+    /// The later of the last progress of a large message and the time when the node was last without work.
+    pub download_progress_at: Duration,
     /// Of the small requests that went to this node first. Zero until the first receipt.
     pub smoothed_latency: Duration,
     /// The later of the last receipt from the node's lane and the time when it was last without work.
@@ -94,6 +98,8 @@ impl NodeHealth {
             congested_until: Duration::ZERO,
             demoted_until: Duration::ZERO,
             slow_query_until: Duration::ZERO,
+            download_time: Duration::ZERO,
+            download_progress_at: Duration::ZERO,
             smoothed_latency: Duration::ZERO,
             ordered_at: Duration::ZERO,
             window: usize::MAX,
@@ -197,6 +203,7 @@ impl NodeHealth {
         }
         if self.outstanding_count == 0 {
             self.ordered_at = now;
+            self.download_progress_at = now;
         }
         self.outstanding_count += 1;
         self.last_used_at = now;

@@ -61,7 +61,7 @@ impl Dispatcher {
     /// The node's queries fail with `failure`, and its requests need another holder.
     pub(crate) fn close_connection(&mut self, node: NodeId, failure: &NodeFailure, now: Duration) {
         self.router.close(node);
-        self.fail_queries(|query| query.node == node, failure, now);
+        self.fail_queries(|_, query| query.node == node, failure, now);
         self.cancel_probe(node);
         self.release_requests(node, now);
     }
@@ -90,10 +90,14 @@ impl Dispatcher {
                 if let Some(sequence) = sample {
                     self.schedule_order_check(sequence, &pending, now);
                 }
-                self.complete(pending, Ok(receipt));
+                if pending.request.encoded_len() > LARGE_REQUEST_BYTES {
+                    self.upload_queue.progress_at = now;
+                }
+                self.complete(pending.calls, Ok(receipt));
             }
         }
         self.send_parked(now);
+        self.start_queued_uploads(now);
     }
 
     pub fn handle_refusal(&mut self, node: NodeId, digest: Digest, cause: Refusal, now: Duration) {
@@ -157,7 +161,8 @@ impl Dispatcher {
         self.router.health_mut(node).record_message(now);
         // That pong follows any refusal of the request, whose back-off it must not end.
         if let Some(upload) = self.router.health_mut(node).pings.record_pong(now) {
-            return self.restart_timers(node, upload, now);
+            self.restart_timers(node, upload, now);
+            return self.confirm_upload(node, upload, now);
         }
         let is_congested = refusal == Some(Refusal::Overloaded);
         self.record_congestion(node, is_congested, now);

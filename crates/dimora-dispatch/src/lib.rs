@@ -11,6 +11,7 @@
 //! after the [`Effect::Close`] of it.
 
 mod backlog;
+mod byte_window;
 mod config;
 mod congestion;
 mod dispatcher;
@@ -38,8 +39,11 @@ mod spread;
 mod statistics;
 #[cfg(test)]
 mod tests;
+mod upload_queue;
+mod upload_rates;
 mod uploads;
 
+pub use byte_window::{ByteWindow, MIN_LINK_BYTES_PER_S, WindowShare};
 pub use config::DispatchConfig;
 pub use dispatcher::Dispatcher;
 pub use effect::{CallId, Effect};

@@ -38,6 +38,11 @@ impl Dispatcher {
         for sequence in sequences {
             self.fail_attempt(sequence, error.clone(), now);
         }
+        self.fail_queued_uploads(|this, queued_at| {
+            let timeout = this.config.overload_timeout?;
+            let started_at = queued_at.max(this.upload_queue.progress_at);
+            (now >= started_at + timeout).then(|| error.clone())
+        });
     }
 
     /// Keeps a request that a node has just refused from going on through all the others.

@@ -24,6 +24,7 @@ pub(crate) struct Holder {
 
 pub(crate) struct PendingRequest {
     pub request: Arc<SignedRequest>,
+    /// For a large request, when it left the upload queue.
     pub submitted_at: Duration,
     /// Present if an earlier submission of the request has failed.
     pub earlier_attempt: Option<EarlierAttempt>,
@@ -65,6 +66,8 @@ impl PendingRequest {
 pub(crate) struct PendingQuery {
     pub node: NodeId,
     pub sent_at: Duration,
+    /// The node's download time at `sent_at`.
+    pub start_download_time: Duration,
     /// The time for which the node may hold a long poll.
     pub max_wait: Duration,
     pub call: CallId,

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::byte_window::MIN_LINK_BYTES_PER_S;
+
 /// A ping also precedes an upload, and counts as this size, or 200 ms. A silent node gets no more time.
-const LEADING_PING_BYTES: usize = 25_000;
-/// 1 Mbit/s. It bounds the time that a node gains by withholding a pong.
-const MIN_BYTES_PER_S: f64 = 125_000.0;
+const LEADING_PING_BYTES: usize = 22_000;
 /// The age from which an unconfirmed upload is late. The last copy is that old 1.5 s after the request.
 const LATE_UPLOAD_AGE: Duration = Duration::from_millis(700);
 
@@ -57,17 +57,14 @@ impl Pings {
         oldest.filter(|upload| now >= upload.sent_at + LATE_UPLOAD_AGE)
     }
 
-    /// Returns the unconfirmed uploads, unless the oldest has had its time or `max_duration`.
-    pub fn list_uploads(
-        &self,
-        max_duration: Duration,
-        now: Duration,
-    ) -> impl Iterator<Item = &Upload> {
+    /// Returns the unconfirmed uploads, unless the oldest has had its time on the slowest link. That bounds
+    /// what a node gains by withholding a pong.
+    pub fn list_uploads(&self, now: Duration) -> impl Iterator<Item = &Upload> {
         let uploads = self.uploads.iter().flatten();
         let is_in_time = uploads.clone().next().is_some_and(|oldest| {
             let byte_count = oldest.byte_count.unwrap_or(LEADING_PING_BYTES);
-            let duration = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_S);
-            now < self.started_at + duration.min(max_duration)
+            let duration = Duration::from_secs_f64(byte_count as f64 / MIN_LINK_BYTES_PER_S);
+            now < self.started_at + duration
         });
         uploads.take_while(move |_| is_in_time)
     }

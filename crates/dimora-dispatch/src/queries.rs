@@ -13,6 +13,11 @@ use crate::pending::PendingQuery;
 /// The limit on unanswered queries. Further ones fail at once.
 pub const MAX_QUERY_COUNT: usize = 4096;
 
+/// A node's queries do not age while its answers arrive at this rate: 1 Mbit/s that 10 connections share.
+const MIN_ANSWER_BYTES_PER_S: f64 = 12_500.0;
+/// A query ends this long after its timeout at the latest. It is what f+1 of the largest answers can need.
+const MAX_RENEWAL: Duration = Duration::from_secs(60);
+
 /// For this long after a late answer, a node is asked for history only when the others do not suffice.
 const SLOW_QUERY_DEMOTION: Duration = Duration::from_secs(600);
 
@@ -74,6 +79,7 @@ impl Dispatcher {
                     PendingQuery {
                         node,
                         sent_at: now,
+                        start_download_time: self.get_download_time(node),
                         max_wait,
                         call,
                     },
@@ -106,27 +112,59 @@ impl Dispatcher {
         }
     }
 
+    /// `byte_count` bytes of a message that is too large to arrive at once have arrived from `node`.
+    pub fn handle_download_progress(&mut self, node: NodeId, byte_count: usize, now: Duration) {
+        let health = self.router.health_mut(node);
+        let allowance = Duration::from_secs_f64(byte_count as f64 / MIN_ANSWER_BYTES_PER_S);
+        health.download_time += allowance.min(now.saturating_sub(health.download_progress_at));
+        health.download_progress_at = now;
+        health.record_message(now);
+        self.downloaded_bytes += byte_count;
+    }
+
+    /// Returns for how long in all large messages have been arriving from `node` at the minimum rate.
+    pub fn get_download_time(&self, node: NodeId) -> Duration {
+        self.router.health(node).download_time
+    }
+
+    /// Returns the bytes of the large messages of all nodes so far.
+    pub fn get_downloaded_bytes(&self) -> usize {
+        self.downloaded_bytes
+    }
+
+    /// Returns the round trip to the nearest node that has been connected, which no other node can lengthen.
+    pub fn get_min_round_trip(&self) -> Duration {
+        let nodes = self.router.ranking().iter();
+        let round_trips = nodes.map(|node| self.router.health(*node).send_window.get_round_trip());
+        round_trips
+            .filter(|it| !it.is_zero())
+            .min()
+            .unwrap_or_default()
+    }
+
     pub(crate) fn expire_queries(&mut self, now: Duration) {
         let timeout = self.config.timeout;
         if !self.queries.is_empty() {
             let failure = NodeFailure::Unreachable(format!("no answer within {timeout:?}"));
-            self.fail_queries(
-                |query| now.saturating_sub(query.sent_at) >= timeout,
-                &failure,
-                now,
-            );
+            let is_expired = |this: &Self, query: &PendingQuery| {
+                let renewal = this.get_download_time(query.node) - query.start_download_time;
+                now >= query.sent_at + timeout + renewal.min(MAX_RENEWAL)
+            };
+            self.fail_queries(is_expired, &failure, now);
         }
     }
 
     pub(crate) fn fail_queries(
         &mut self,
-        is_selected: impl Fn(&PendingQuery) -> bool,
+        is_selected: impl Fn(&Self, &PendingQuery) -> bool,
         failure: &NodeFailure,
         now: Duration,
     ) {
-        let selected = self.queries.extract_if(.., |_, query| is_selected(query));
-        for (_, query) in selected.collect::<Vec<_>>() {
-            self.complete_query(query, Err(failure.clone()), now);
+        let selected = (self.queries.iter()).filter(|(_, query)| is_selected(self, query));
+        for id in selected.map(|(id, _)| *id).collect::<Vec<_>>() {
+            if let Some(query) = self.queries.remove(&id) {
+                self.complete_query(query, Err(failure.clone()), now);
+            }
         }
     }
 }

@@ -41,6 +41,7 @@ impl Dispatcher {
         self.open_standby_connections(now);
         self.send_parked(now);
         self.fail_overloaded_requests(now);
+        self.start_queued_uploads(now);
     }
 
     /// Opens one per tick after a receipt, which shows that the nodes have time for handshakes.
@@ -55,28 +56,53 @@ impl Dispatcher {
 
     fn expire_requests(&mut self, now: Duration) {
         let is_quorum_lost = self.router.is_quorum_lost(self.last_receipt_at, now);
-        while let Some((&sequence, oldest)) = self.pending.first_key_value() {
-            let age = now.saturating_sub(oldest.submitted_at);
-            let stall = age.min(now.saturating_sub(self.last_receipt_at));
-            let is_timed_out = age >= self.config.timeout;
-            let is_stalled = self
-                .config
-                .unavailable_timeout
-                .is_some_and(|limit| stall >= limit);
-            let error = if is_quorum_lost && (is_timed_out || is_stalled) {
-                self.router
-                    .get_failures(now)
-                    .into_outage_error(self.router.weak_quorum)
-            } else if is_timed_out {
-                let failures = self.router.get_failures(now);
-                DispatchError::Timeout {
-                    timeout: self.config.timeout,
-                    failures,
-                }
-            } else {
-                return;
-            };
+        self.fail_queued_uploads(|this, queued_at| {
+            let started_at = queued_at.max(this.upload_queue.progress_at);
+            this.find_expiry_error(queued_at, started_at, is_quorum_lost, now)
+        });
+        let uploads = self
+            .upload_queue
+            .started
+            .iter()
+            .filter_map(|(sequence, it)| {
+                let error = self.find_expiry_error(
+                    it.queued_at,
+                    it.timeout_started_at,
+                    is_quorum_lost,
+                    now,
+                );
+                Some((*sequence, error?))
+            });
+        let small_requests = (self.pending.iter())
+            .filter(|(sequence, _)| !self.upload_queue.started.contains_key(sequence))
+            .map_while(|(sequence, it)| {
+                let error =
+                    self.find_expiry_error(it.submitted_at, it.submitted_at, is_quorum_lost, now);
+                Some((*sequence, error?))
+            });
+        for (sequence, error) in uploads.chain(small_requests).collect::<Vec<_>>() {
             self.fail_attempt(sequence, error, now);
+        }
+    }
+
+    fn find_expiry_error(
+        &self,
+        submitted_at: Duration,
+        timeout_started_at: Duration,
+        is_quorum_lost: bool,
+        now: Duration,
+    ) -> Option<DispatchError> {
+        let stall = now.saturating_sub(submitted_at.max(self.last_receipt_at));
+        let is_timed_out = now.saturating_sub(timeout_started_at) >= self.config.timeout;
+        let is_stalled = (self.config.unavailable_timeout).is_some_and(|limit| stall >= limit);
+        if is_quorum_lost && (is_timed_out || is_stalled) {
+            let failures = self.router.get_failures(now);
+            Some(failures.into_outage_error(self.router.weak_quorum))
+        } else {
+            is_timed_out.then(|| DispatchError::Timeout {
+                timeout: self.config.timeout,
+                failures: self.router.get_failures(now),
+            })
         }
     }
 

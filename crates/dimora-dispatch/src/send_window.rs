@@ -74,6 +74,15 @@ impl SendWindow {
         }
     }
 
+    /// Zero before the first connection.
+    pub fn get_round_trip(&self) -> Duration {
+        self.min_round_trip
+    }
+
+    pub fn record_round_trip(&mut self, delay: Duration) {
+        self.min_round_trip = self.min_round_trip.min(delay);
+    }
+
     fn get_target_delay(&self) -> Duration {
         self.min_round_trip + QUEUE_DELAY
     }

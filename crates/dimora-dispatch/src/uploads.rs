@@ -3,7 +3,7 @@
 //! A ping follows each large request, and its pong shows that the node has read that far. One node can
 //! withhold it, so large requests are resent like any other until f+1 nodes are late with theirs. That
 //! shows a slow uplink, and cancels the copies. For a while a request is then not late until its node
-//! has read it, and copies are uploaded one at a time.
+//! has read it, its timeout starts then, and copies are uploaded one at a time.
 
 use std::time::Duration;
 
@@ -11,23 +11,23 @@ use dimora_types::NodeId;
 
 use crate::dispatcher::Dispatcher;
 use crate::error::NodeFailure;
-use crate::pending::{LARGE_REQUEST_BYTES, PendingRequest};
+use crate::pending::PendingRequest;
 use crate::pings::Upload;
 
 /// For how long f+1 late uploads show a slow uplink.
 const SLOW_UPLINK_DURATION: Duration = Duration::from_secs(60);
 
 impl Dispatcher {
-    /// One upload gets at most half of the timeout, which leaves the other half to a second node.
     fn list_uploads(&self, node: NodeId, now: Duration) -> impl Iterator<Item = &Upload> {
-        (self.router.health(node).pings).list_uploads(self.config.timeout / 2, now)
+        self.router.health(node).pings.list_uploads(now)
     }
 
     /// A request near its timeout is resent anyway, or nodes could hold it by reading slowly.
     pub(crate) fn waits_for_uplink(&self, pending: &PendingRequest, now: Duration) -> bool {
         now < self.slow_uplink_until
-            && pending.request.encoded_len() > LARGE_REQUEST_BYTES
-            && now.saturating_sub(pending.submitted_at) < self.config.timeout / 4 * 3
+            && (self.sequences.get(&pending.request.digest()))
+                .and_then(|sequence| self.upload_queue.started.get(sequence))
+                .is_some_and(|it| now < it.timeout_started_at + self.config.timeout / 4 * 3)
     }
 
     /// Returns true if a further copy of `pending` would share a slow uplink with another copy.
@@ -43,6 +43,9 @@ impl Dispatcher {
             self.cancel_copies(now);
         }
         for node in self.router.ranking().to_vec() {
+            if now < self.slow_uplink_until && self.uploads_only_ended_requests(node) {
+                self.cancel_uploads(node, now);
+            }
             for upload in self.list_uploads(node, now).copied().collect::<Vec<_>>() {
                 self.router.health_mut(node).silent_since = now;
                 self.restart_timers(node, upload, now);
@@ -69,10 +72,19 @@ impl Dispatcher {
             if uploads().any(|upload| !upload.is_copy) {
                 pings.started_at = now;
             } else if uploads().next().is_some() {
-                let cause = "its connection was closed to free the uplink".to_owned();
-                self.close_connection(node, &NodeFailure::Unreachable(cause), now);
+                self.cancel_uploads(node, now);
             }
         }
+    }
+
+    fn uploads_only_ended_requests(&self, node: NodeId) -> bool {
+        let mut sequences = self.router.health(node).pings.list_sequences().peekable();
+        sequences.peek().is_some() && sequences.all(|it| !self.pending.contains_key(&it))
+    }
+
+    fn cancel_uploads(&mut self, node: NodeId, now: Duration) {
+        let cause = "its connection was closed to free the uplink".to_owned();
+        self.close_connection(node, &NodeFailure::Unreachable(cause), now);
     }
 
     pub(crate) fn restart_timers(&mut self, node: NodeId, upload: Upload, now: Duration) {
@@ -81,6 +93,7 @@ impl Dispatcher {
             && let Some(index) = pending.holders.iter().position(|it| it.node == node)
         {
             pending.holders[index].sent_at = now;
+            self.upload_queue.renew_timeout(upload.sequence, now);
             if pending.holders.len() == 1 {
                 pending.held_since = now;
             }

@@ -163,6 +163,23 @@ impl FrameReader {
         }
     }
 
+    /// Waits until the next frame is complete, or `min_bytes` more of it have arrived. In that case it returns
+    /// their number. Cancellation loses no data.
+    pub async fn read_frame_part(
+        &mut self,
+        min_bytes: usize,
+    ) -> Result<Option<usize>, TransportError> {
+        let start_bytes = self.buffer.len() - self.consumed_bytes;
+        while self.find_buffered_frame()?.is_none() {
+            let byte_count = self.buffer.len() - self.consumed_bytes - start_bytes;
+            if byte_count >= min_bytes {
+                return Ok(Some(byte_count));
+            }
+            self.fill_buffer().await?;
+        }
+        Ok(None)
+    }
+
     /// Releases the memory of earlier frames. Returns false if a large frame still needs it.
     pub fn shrink_buffer(&mut self) -> bool {
         let next_frame_bytes = self.find_frame_length().ok().flatten().unwrap_or(0);

@@ -38,6 +38,7 @@ pub enum Mode {
     Delaying(Duration),
     /// Adds this much to each request, and returns each barrier only together with the receipts.
     DelayingBarriers(Duration),
+    DelayingPongs(Duration),
     WithholdingReceipts,
     /// Holds requests until just before the resend delay, and then closes the connection.
     DisconnectingLate,
@@ -69,6 +70,8 @@ pub struct Model {
     pub scheduling_delay: Duration,
     /// All connections share the uplink equally.
     pub uplink_bytes_per_s: Option<usize>,
+    /// What has crossed a limited uplink.
+    pub uploaded_bytes: usize,
     pub submit_count: usize,
     pub connect_count: usize,
     /// The wait and the result of each completed request.
@@ -102,6 +105,7 @@ impl Model {
             latency: LATENCY,
             scheduling_delay: Duration::ZERO,
             uplink_bytes_per_s: None,
+            uploaded_bytes: 0,
             submit_count: 0,
             connect_count: 0,
             results: Vec::new(),
@@ -197,7 +201,9 @@ impl Model {
                 requests.take(*request_count).for_each(|it| it.0 = 0);
             }
             if let Some((byte_count, _)) = uploads.front_mut() {
-                *byte_count = byte_count.saturating_sub(step_bytes / busy_count);
+                let sent_bytes = (step_bytes / busy_count).min(*byte_count);
+                *byte_count -= sent_bytes;
+                self.uploaded_bytes += sent_bytes;
             }
             while let Some((_, message)) = uploads.pop_front_if(|it| it.0 == 0) {
                 inbox.as_mut().unwrap().push((self.now, message));
@@ -308,6 +314,7 @@ impl Model {
                 {
                     true
                 }
+                (Message::Ping, Mode::DelayingPongs(delay)) if now < *received_at + *delay => true,
                 (Message::Barrier(offset), _) => {
                     dispatcher.handle_barrier(node, *offset, now);
                     false

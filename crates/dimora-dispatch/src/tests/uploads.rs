@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::model::{Mode, Model};
-use super::{RESEND_WINDOW, create_default_model, create_model};
+use super::{NO_QUORUM, RESEND_WINDOW, create_default_model, create_model};
 use crate::config::DispatchConfig;
 
 fn run_bulk_requests(model: &mut Model, request_count: usize, transfer_count: usize) {
@@ -203,4 +203,89 @@ fn request_crosses_an_uplink_of_200_kbit_s() {
         1,
         "the request fails although it fits the timeout"
     );
+}
+
+/// Each burst needs several timeouts on its uplink, and the bank sends a single request per second beside it.
+#[test]
+fn burst_of_large_requests_crosses_any_uplink_once_and_at_its_rate() {
+    let shapes = [(16, 8192), (200, 1000), (600, 120)];
+    for (mbit_s, (request_count, transfer_count)) in [1, 2, 5, 20]
+        .into_iter()
+        .flat_map(|mbit_s| shapes.map(|shape| (mbit_s, shape)))
+    {
+        let case = format!("{request_count} x {transfer_count} transfers at {mbit_s} Mbit/s");
+        let mut model = create_default_model();
+        model.uplink_bytes_per_s = Some(mbit_s * 120_000);
+        let mut byte_count = 0;
+        for _ in 0..request_count {
+            let request = model.create_bulk_request(transfer_count);
+            byte_count += request.encoded_len();
+            model.submit(request);
+        }
+        let duration_s = byte_count.div_ceil(mbit_s * 125_000 * 7 / 10);
+        model.run(1000 * duration_s as u64, duration_s as u64);
+        model.run(1000, 0);
+        assert_eq!(model.count_receipts(), request_count + duration_s, "{case}");
+        let uploaded_bytes = model.uploaded_bytes;
+        assert!(
+            uploaded_bytes <= byte_count * 13 / 10,
+            "{case}: {uploaded_bytes} of {byte_count} bytes"
+        );
+    }
+}
+
+#[test]
+fn requests_that_have_failed_are_not_uploaded() {
+    for (mode, max_wait_s) in [
+        (Mode::Paused, 5),
+        (Mode::Refusing(NO_QUORUM), 4),
+        (Mode::Down, 4),
+    ] {
+        let mut model = create_default_model();
+        model.uplink_bytes_per_s = Some(625_000);
+        model.modes.fill(mode.clone());
+        run_bulk_requests(&mut model, 16, 8192);
+        assert_eq!(model.results.len(), 16, "{mode:?}");
+        let wait = model.get_longest_wait();
+        assert!(
+            wait <= Duration::from_secs(max_wait_s),
+            "{mode:?}: {wait:?}"
+        );
+        model.run(100, 0);
+        model.modes.fill(Mode::Correct);
+        model.uploaded_bytes = 0;
+        model.run(30_000, 0);
+        assert_eq!(model.uploaded_bytes, 0, "{mode:?}");
+    }
+}
+
+#[test]
+fn nodes_that_never_finish_reading_renew_a_timeout_for_a_bounded_time() {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::StallingUploads);
+    run_bulk_requests(&mut model, 16, 2000);
+    model.run(6000, 0);
+    assert_eq!((model.results.len(), model.count_receipts()), (16, 0));
+}
+
+#[test]
+fn queued_request_that_is_submitted_twice_is_sent_once() {
+    let mut model = create_default_model();
+    let requests = [(); 2].map(|()| model.create_bulk_request(8192));
+    for index in [0, 1, 1] {
+        model.submit(requests[index].clone());
+    }
+    model.run(400, 0);
+    assert_eq!((model.count_receipts(), model.submit_count), (3, 2));
+}
+
+#[test]
+fn entry_nodes_that_confirm_uploads_late_throttle_a_bank_for_two_seconds_each() {
+    let mut model = create_default_model();
+    model.run(3000, 30);
+    model.modes[..4].fill(Mode::DelayingPongs(Duration::from_millis(150)));
+    run_bulk_requests(&mut model, 1000, 120);
+    assert_eq!(model.count_receipts(), 1030);
+    let wait = model.get_longest_wait();
+    assert!(wait <= Duration::from_secs(8), "{wait:?}");
 }
