@@ -25,7 +25,8 @@ use crate::signer::{Identity, Signer};
 #[derive(Clone)]
 pub struct Client {
     owner: Arc<SessionOwner>,
-    retries_overloads: bool,
+    /// For how long a future submits its request again after [`ClientError::Overloaded`].
+    overload_retry_duration: Duration,
 }
 
 /// Every submission changes the reference counts, so they must not share a cache line with the fields.
@@ -141,15 +142,20 @@ impl Client {
     fn from_owner(owner: Arc<SessionOwner>) -> Self {
         Self {
             owner,
-            retries_overloads: false,
+            overload_retry_duration: Duration::ZERO,
         }
     }
 
     /// Returns a clone whose futures do not end with [`ClientError::Overloaded`] before the timeout, but
     /// submit their request again. It suits a file, whose parts nobody else would retry.
     pub fn with_overload_retries(&self, retries_overloads: bool) -> Self {
+        self.with_overload_retries_for(self.timeout() * u32::from(retries_overloads))
+    }
+
+    /// Like [`Self::with_overload_retries`], for `duration` instead of the timeout.
+    pub fn with_overload_retries_for(&self, duration: Duration) -> Self {
         Self {
-            retries_overloads,
+            overload_retry_duration: duration,
             ..self.clone()
         }
     }
@@ -270,16 +276,21 @@ impl Client {
         &self,
         request: Arc<SignedRequest>,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
-        let retry = self.retries_overloads.then(|| {
-            let deadline = Instant::now() + self.timeout();
-            (deadline, Arc::downgrade(&self.owner), request.clone())
+        let retry = (!self.overload_retry_duration.is_zero()).then(|| {
+            let duration = self.overload_retry_duration;
+            (
+                Instant::now(),
+                duration,
+                Arc::downgrade(&self.owner),
+                request.clone(),
+            )
         });
         let first_attempt = self.submit_once(request);
         async move {
             let mut result = first_attempt.await;
             while let Err(ClientError::Overloaded { retry_after }) = result
-                && let Some((deadline, owner, request)) = &retry
-                && Instant::now() + retry_after < *deadline
+                && let Some((started_at, duration, owner, request)) = &retry
+                && started_at.elapsed() + retry_after < *duration
             {
                 tokio::time::sleep(retry_after).await;
                 let client = Self::from_owner(owner.upgrade().ok_or(ClientError::Closed)?);

@@ -20,7 +20,8 @@ pub struct ClientConfig {
     pub region: Option<String>,
     /// The node to try first, whatever its region. A busy bank then uses no further entry nodes.
     pub entry_node: Option<NodeId>,
-    /// The time after which a request fails with [`ClientError::Timeout`](crate::ClientError).
+    /// The time after which a request fails with [`ClientError::Timeout`](crate::ClientError). It does not
+    /// run while large requests or answers are crossing a slow link.
     pub timeout: Duration,
     /// The time after which a request fails early if f+1 nodes are down or have no quorum.
     /// `None` keeps retrying until `timeout`.

@@ -1,8 +1,8 @@
 //! The dispatcher's state, and the start and end of a submission.
 //!
 //! Every submission completes exactly once, with a verified receipt or an error. A pending request
-//! either has a holder, which is a node that it was sent to, or is in `parked`. A large request passes
-//! `upload_queue` before it is pending.
+//! either has a holder, which is a node that it was sent to, or waits in `parked` or `limited`. A large
+//! request passes `upload_queue` before it is pending.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use crate::monitor::{EntryMonitor, OrderCheck};
 use crate::node_set::NodeSet;
 use crate::parked::ParkedRequests;
 use crate::pending::{LARGE_REQUEST_BYTES, PendingQuery, PendingRequest};
+use crate::rate_limits::{LimitedRequests, RateLimitState};
 use crate::retries::{EarlierAttempt, FailedRequests};
 use crate::router::Router;
 use crate::spread::RateMeter;
@@ -41,6 +42,8 @@ pub struct Dispatcher {
     pub(crate) pending: BTreeMap<u64, PendingRequest>,
     pub(crate) sequences: foldhash::HashMap<Digest, u64>,
     pub(crate) parked: ParkedRequests,
+    /// Reads, and writes.
+    pub(crate) limited: [LimitedRequests; 2],
     pub(crate) upload_queue: UploadQueue,
     pub(crate) upload_rates: UploadRates,
     pub(crate) backlog_trend: BacklogTrend,
@@ -80,6 +83,7 @@ impl Dispatcher {
             pending: BTreeMap::new(),
             sequences: foldhash::HashMap::default(),
             parked: ParkedRequests::default(),
+            limited: Default::default(),
             upload_queue: UploadQueue::default(),
             upload_rates: UploadRates::default(),
             backlog_trend: BacklogTrend::default(),
@@ -135,7 +139,7 @@ impl Dispatcher {
     pub fn poll_deadline(&self) -> Option<Duration> {
         let soon = self.last_tick_at + RETRY_INTERVAL;
         let later = self.last_tick_at + self.config.resend_delay;
-        if !self.parked.is_empty() || self.upload_queue.len() > 0 {
+        if self.count_waiting_requests() + self.upload_queue.len() > 0 {
             return Some(soon);
         }
         let handshake_deadline = (self.router).find_handshake_deadline(self.config.connect_timeout);
@@ -180,10 +184,11 @@ impl Dispatcher {
     ) -> u64 {
         let sequence = self.allocate_sequence();
         self.sequences.insert(request.digest(), sequence);
-        let earlier_attempt = self.failed_requests.take_attempt(&request.digest());
+        let earlier_attempt = self.failed_requests.take_attempt(&request);
         if earlier_attempt.is_none() {
             self.rate_meter.record_request(request.encoded_len(), now);
-            (self.backlog_trend).record_request(!self.parked.is_empty(), now);
+            let has_backlog = self.count_waiting_requests() > 0;
+            self.backlog_trend.record_request(has_backlog, now);
         }
         let pending = PendingRequest {
             earlier_attempt,
@@ -198,14 +203,20 @@ impl Dispatcher {
             failed_holders: NodeSet::default(),
             refusers: NodeSet::default(),
             refusals: Vec::new(),
+            rate_limit: RateLimitState::new(earlier_attempt.is_some_and(|it| it.is_rate_limited)),
             calls,
         };
         self.pending.insert(sequence, pending);
-        if !self.parked.is_empty() || !self.add_holder(sequence, now) {
+        if !self.parked.is_empty() || !self.route_request(sequence, now) {
             self.parked.insert(sequence, &self.pending[&sequence]);
             self.send_parked(now);
         }
         sequence
+    }
+
+    /// Returns the number of pending requests without a holder.
+    pub(crate) fn count_waiting_requests(&self) -> usize {
+        self.parked.len() + self.count_limited_requests()
     }
 
     pub(crate) fn allocate_sequence(&mut self) -> u64 {
@@ -218,6 +229,7 @@ impl Dispatcher {
         self.upload_queue.remove_started(sequence);
         self.sequences.remove(&pending.request.digest());
         self.parked.remove(sequence, &pending);
+        self.remove_limited_request(sequence, &pending);
         self.resent.retain(|other| *other != sequence);
         pending
             .holders
@@ -248,10 +260,12 @@ impl Dispatcher {
     pub(crate) fn fail_attempt(&mut self, sequence: u64, error: DispatchError, now: Duration) {
         let pending = &self.pending[&sequence];
         let attempt = EarlierAttempt {
+            digest: pending.request.digest(),
+            is_rate_limited: pending.rate_limit.is_confirmed,
             first_sequence: (pending.earlier_attempt).map_or(sequence, |it| it.first_sequence),
             may_be_ordered: pending.may_be_ordered(),
         };
-        (self.failed_requests).record_failure(pending.request.digest(), attempt, now);
+        (self.failed_requests).record_failure(&pending.request, attempt, now);
         self.fail_request(sequence, error);
     }
 

@@ -17,12 +17,17 @@ const MAX_OPENING_WAIT: Duration = Duration::from_millis(100);
 impl Dispatcher {
     /// Sends a request to one more node. Returns false if no node can take it now.
     pub(crate) fn add_holder(&mut self, sequence: u64, now: Duration) -> bool {
-        let shared_node = (self.pending.get(&sequence))
-            .and_then(|pending| self.select_shared_entry_node(pending, now));
+        let Some(pending) = self.pending.get(&sequence) else {
+            return false;
+        };
+        let mut excluded = pending
+            .refusers
+            .union(self.list_limiting_nodes(pending, now));
+        let shared_node =
+            (self.select_shared_entry_node(pending, now)).filter(|node| !excluded.contains(*node));
         let Some(pending) = self.pending.get_mut(&sequence) else {
             return false;
         };
-        let mut excluded = pending.refusers;
         pending
             .holders
             .iter()
@@ -116,11 +121,14 @@ impl Dispatcher {
 
     /// Sends parked requests until no node can take more.
     pub(crate) fn send_parked(&mut self, now: Duration) {
+        self.resume_limited_requests(now);
         let mut cursor = ParkedCursor::Start;
         while let Some(sequence) = self.parked.find_next(&mut cursor) {
-            if self.add_holder(sequence, now) {
-                self.parked.remove(sequence, &self.pending[&sequence]);
-            } else if self.pending[&sequence].refusers.count() == 0 {
+            let is_routed = self.route_request(sequence, now);
+            let pending = &self.pending[&sequence];
+            if is_routed {
+                self.parked.remove(sequence, pending);
+            } else if pending.refusers.union(pending.rate_limit.refusers).count() == 0 {
                 // No node is excluded for this request alone, so none can take a later one.
                 return;
             }

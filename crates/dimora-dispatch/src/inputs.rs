@@ -86,6 +86,7 @@ impl Dispatcher {
                 {
                     health.send_window.record_receipt(holder.end_offset);
                 }
+                self.record_limited_receipt(&pending, node);
                 self.judge_holders(&pending, node, &receipt, now);
                 if let Some(sequence) = sample {
                     self.schedule_order_check(sequence, &pending, now);
@@ -114,8 +115,11 @@ impl Dispatcher {
             return self.send_parked(now);
         }
         if cause.is_transient() {
-            self.router
-                .record_failure(node, NodeFailure::Refused(cause), now);
+            if cause == Refusal::RateLimited {
+                self.record_rate_limit(sequence, node, now);
+            } else {
+                (self.router).record_failure(node, NodeFailure::Refused(cause.clone()), now);
+            }
             // After f+1 nodes the cluster is at fault, and the refusals' round trips must not add up
             // to an overdue request.
             if let Some(pending) = self.pending.get_mut(&sequence)
@@ -125,8 +129,12 @@ impl Dispatcher {
                 pending.held_since = now;
                 self.resent.retain(|other| *other != sequence);
             }
-            if is_overload && let Some(pending) = self.pending.get_mut(&sequence) {
+            if matches!(cause, Refusal::Overloaded | Refusal::RateLimited)
+                && let Some(pending) = self.pending.get_mut(&sequence)
+            {
                 pending.unrefused_send_count -= 1;
+            }
+            if is_overload && let Some(pending) = self.pending.get(&sequence) {
                 let byte_count = pending.request.encoded_len();
                 if byte_count <= LARGE_REQUEST_BYTES {
                     (self.router.health_mut(node).send_window).record_refusal(byte_count, now);

@@ -30,6 +30,7 @@ mod pending;
 mod pings;
 mod probe;
 mod queries;
+mod rate_limits;
 mod resend;
 mod retries;
 mod router;

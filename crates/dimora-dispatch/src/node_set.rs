@@ -15,6 +15,10 @@ impl NodeSet {
             .is_some_and(|bit| self.0 & bit != 0)
     }
 
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub fn count(self) -> usize {
         self.0.count_ones() as usize
     }

@@ -20,6 +20,10 @@ impl Dispatcher {
         if self.router.count_refusing_nodes(now) >= self.router.weak_quorum {
             self.backlog_trend.record_refusals_of_weak_quorum(now);
         }
+        let error = self.build_overload_error();
+        for sequence in self.list_excess_limited_requests(now) {
+            self.fail_attempt(sequence, error.clone(), now);
+        }
         if self.parked.is_empty() || !self.is_overload_lasting(now) {
             return;
         }
@@ -34,7 +38,6 @@ impl Dispatcher {
         let retries = self.parked.list_retries().filter(is_expired);
         let first_attempts = self.parked.list_first_attempts().take_while(is_expired);
         let sequences: Vec<_> = retries.chain(first_attempts).collect();
-        let error = self.build_overload_error();
         for sequence in sequences {
             self.fail_attempt(sequence, error.clone(), now);
         }
@@ -53,22 +56,23 @@ impl Dispatcher {
     }
 
     fn is_overload_lasting(&self, now: Duration) -> bool {
-        let is_excluded = self.parked.len() == self.pending.len()
+        let is_excluded = self.count_waiting_requests() == self.pending.len()
             && self.router.count_refusing_nodes(now) > self.router.weak_quorum;
         is_excluded || (self.backlog_trend.is_growing(now) && self.router.is_overloaded(now))
     }
 
-    fn has_waited_out_overload(&self, sequence: u64, now: Duration) -> bool {
+    pub(crate) fn has_waited_out_overload(&self, sequence: u64, now: Duration) -> bool {
         let pending = &self.pending[&sequence];
         let factor = pending.earlier_attempt.map_or(1, |_| RETRY_TIMEOUT_FACTOR);
         let is_expired = |timeout| now >= pending.submitted_at + timeout * factor;
         pending.holders.is_empty() && self.config.overload_timeout.is_some_and(is_expired)
     }
 
-    /// The time to retry is what the nodes need for the parked requests. No node's claim enters it.
-    fn build_overload_error(&self) -> DispatchError {
-        let held_count = (self.pending.len() - self.parked.len()).max(1);
-        let drain_time = self.last_latency * self.parked.len().div_ceil(held_count) as u32;
+    /// The time to retry is what the nodes need for the waiting requests. No node's claim enters it.
+    pub(crate) fn build_overload_error(&self) -> DispatchError {
+        let waiting_count = self.count_waiting_requests();
+        let held_count = (self.pending.len() - waiting_count).max(1);
+        let drain_time = self.last_latency * waiting_count.div_ceil(held_count) as u32;
         DispatchError::Overloaded {
             retry_after: drain_time.clamp(*RETRY_AFTER.start(), *RETRY_AFTER.end()),
         }

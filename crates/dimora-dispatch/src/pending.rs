@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::effect::CallId;
 use crate::node_set::NodeSet;
+use crate::rate_limits::RateLimitState;
 use crate::retries::EarlierAttempt;
 
 /// A smaller request takes at most an eighth of a second at 1 Mbit/s.
@@ -46,6 +47,7 @@ pub(crate) struct PendingRequest {
     /// The nodes that call the request invalid.
     pub refusers: NodeSet,
     pub refusals: Vec<Refusal>,
+    pub rate_limit: RateLimitState,
     /// More than one if the same request was submitted again while it was pending.
     pub calls: SmallVec<[CallId; 1]>,
 }

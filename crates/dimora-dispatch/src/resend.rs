@@ -81,6 +81,12 @@ impl Dispatcher {
                 Some((*sequence, error?))
             });
         for (sequence, error) in uploads.chain(small_requests).collect::<Vec<_>>() {
+            let is_rate_limited = self.pending[&sequence].rate_limit.is_confirmed
+                && self.config.overload_timeout.is_some();
+            let error = match error {
+                DispatchError::Timeout { .. } if is_rate_limited => self.build_overload_error(),
+                other => other,
+            };
             self.fail_attempt(sequence, error, now);
         }
     }
@@ -155,7 +161,7 @@ impl Dispatcher {
 
     fn find_next_sample(&self, now: Duration) -> Option<u64> {
         // This spares the scan of an outage's backlog.
-        if self.parked.len() == self.pending.len() {
+        if self.count_waiting_requests() == self.pending.len() {
             return None;
         }
         let delay = self.first_resend_delay;

@@ -71,20 +71,20 @@ impl Member {
             Submitter::Node(_) => size_bytes,
         };
         let token_count = size_bytes + (COMMAND_BYTE_COST - 1) * signature_bytes;
-        self.restricted_bytes.take_tokens(token_count as f64, now)
+        (self.restricted_bytes.take_tokens(token_count as f64, now)).or(Err(Refusal::RateLimited))
     }
 
     pub fn charge_request(&mut self, request: &SignedRequest, now: Instant) -> Result<(), Refusal> {
         let is_suspect = self.is_suspect(now);
-        let rate = if request.item_count() > 0 {
-            &mut self.writes
+        let (rate, refusal) = if request.item_count() > 0 {
+            (&mut self.writes, Refusal::Overloaded)
         } else {
-            &mut self.reads
+            (&mut self.reads, Refusal::RateLimited)
         };
         let token_count = match is_suspect {
             true => MIN_SUSPECT_COST.max(rate.get_tokens_per_s() / MAX_SUSPECT_REQUESTS_PER_S),
             false => 1,
         };
-        rate.take_tokens(token_count as f64, now)
+        rate.take_tokens(token_count as f64, now).or(Err(refusal))
     }
 }

@@ -52,7 +52,7 @@ impl OldIdLimit {
         self.limit.set_usage(self.bucket.used_tokens() as usize);
         if !is_allowed {
             self.limit.record_hit();
-            return Err(Refusal::Overloaded);
+            return Err(Refusal::RateLimited);
         }
         Ok(())
     }

@@ -65,7 +65,7 @@ impl VersionRange {
     /// The versions of the protocol between a client and a node that this build implements.
     pub const CLIENT: Self = Self {
         oldest: 2,
-        newest: 4,
+        newest: 5,
     };
 
     /// The two protocols have separate versions, so that an upgrade of the nodes needs none of the

@@ -234,6 +234,11 @@ pub enum Refusal {
          to replace them"
     )]
     Lost,
+    /// From wire version 5 on. Unlike `Overloaded`, it says nothing about the sender's other kinds of request.
+    #[error(
+        "the bank exceeds its rate limit on this kind of request: reads, old ids, or writes while suspended"
+    )]
+    RateLimited,
 }
 
 impl Refusal {
@@ -241,6 +246,7 @@ impl Refusal {
     pub fn convert_to_version(self, wire_version: u16) -> Self {
         match self {
             Self::Lost if wire_version < 4 => Self::Pruned,
+            Self::RateLimited if wire_version < 5 => Self::Overloaded,
             other => other,
         }
     }
@@ -249,7 +255,7 @@ impl Refusal {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::Overloaded | Self::NoQuorum { .. } | Self::NotReady
+            Self::Overloaded | Self::RateLimited | Self::NoQuorum { .. } | Self::NotReady
         )
     }
 }

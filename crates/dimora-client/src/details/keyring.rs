@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
+use std::time::Duration;
 
 use dimora_types::{
     BankId, DetailsKey, Digest, MAX_DETAILS_KEY_COUNT, Operation, Outcome, Query, SecretKey,
@@ -53,7 +54,12 @@ struct State {
 impl DetailsKeyring {
     /// See [`Client::with_overload_retries`].
     pub fn with_overload_retries(&self) -> Self {
-        let client = self.client.with_overload_retries(true);
+        self.with_overload_retries_for(self.client.timeout())
+    }
+
+    /// See [`Client::with_overload_retries_for`].
+    pub fn with_overload_retries_for(&self, duration: Duration) -> Self {
+        let client = self.client.with_overload_retries_for(duration);
         Self {
             client,
             ..self.clone()

@@ -6,6 +6,8 @@ mod collusion;
 mod model;
 mod outages;
 mod overload;
+mod queries;
+mod rate_limits;
 mod retries;
 mod send_window;
 mod uploads;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use dimora_ledger::testing::TestCluster;
 use dimora_types::{
     Amount, BankId, BlockCertificate, BlockHeader, ClientMessage, Currency, Digest, MerklePath,
-    NodeId, Operation, Outcome, OutcomeProof, Query, Receipt, Refusal, SignedRequest, Submitter,
-    Timestamp, Transfer, TransferId,
+    NodeId, Operation, Outcome, OutcomeProof, Query, Receipt, Refusal, Signature, SignedRequest,
+    Submitter, Timestamp, Transfer, TransferId, UnsignedRequest,
 };
 
 use crate::config::DispatchConfig;
@@ -56,9 +56,13 @@ pub enum Mode {
 enum Message {
     Handshake,
     Submit(Digest),
+    /// A request beyond the limit on its kind.
+    LimitedSubmit(Digest),
     Ping,
     Barrier(u64),
 }
+
+type RateLimit = Box<dyn FnMut(NodeId, &SignedRequest, Duration) -> bool>;
 
 pub struct Model {
     pub dispatcher: Dispatcher,
@@ -72,10 +76,14 @@ pub struct Model {
     pub uplink_bytes_per_s: Option<usize>,
     /// What has crossed a limited uplink.
     pub uploaded_bytes: usize,
+    /// Returns true if a node refuses a request for its kind.
+    pub is_rate_limited: RateLimit,
     pub submit_count: usize,
     pub connect_count: usize,
     /// The wait and the result of each completed request.
     pub results: Vec<(Duration, Result<Receipt, DispatchError>)>,
+    /// In the order of completion.
+    pub completed_calls: Vec<CallId>,
     cluster: TestCluster,
     pub now: Duration,
     request_count: u128,
@@ -106,9 +114,11 @@ impl Model {
             scheduling_delay: Duration::ZERO,
             uplink_bytes_per_s: None,
             uploaded_bytes: 0,
+            is_rate_limited: Box::new(|_, _, _| false),
             submit_count: 0,
             connect_count: 0,
             results: Vec::new(),
+            completed_calls: Vec::new(),
             cluster,
             now: Duration::ZERO,
             request_count: 0,
@@ -161,11 +171,24 @@ impl Model {
         (self.cluster).sign_request(Submitter::Bank(BankId(1)), &operation)
     }
 
-    pub fn submit(&mut self, request: Arc<SignedRequest>) {
+    /// Returns the transfers of `request` under a new nonce.
+    pub fn sign_again(&mut self, request: &SignedRequest) -> Arc<SignedRequest> {
+        self.request_count += 1;
+        let request = UnsignedRequest::with_nonce(
+            request.submitter(),
+            request.public_key(),
+            (self.request_count as u64).to_le_bytes(),
+            &request.decode_operation(),
+        );
+        Arc::new(request.unwrap().with_signature(Signature([0; 64])))
+    }
+
+    pub fn submit(&mut self, request: Arc<SignedRequest>) -> CallId {
         let call = CallId(self.submission_times.len());
         self.submission_times.push(self.now);
         self.dispatcher.handle_submit(call, request, self.now);
         self.apply_effects();
+        call
     }
 
     /// Submits `request_count` requests evenly over `duration_ms`.
@@ -261,6 +284,10 @@ impl Model {
             let mut is_stalled = false;
             inbox.retain(|(received_at, message)| match (message, &mode) {
                 _ if now < *received_at || is_stalled => true,
+                (Message::LimitedSubmit(digest), _) => {
+                    dispatcher.handle_refusal(node, *digest, Refusal::RateLimited, now);
+                    false
+                }
                 (Message::Submit(_), Mode::StallingUploads) => {
                     is_stalled = true;
                     true
@@ -346,6 +373,14 @@ impl Model {
                 }
                 Effect::Send(node, message) => {
                     let (byte_count, message) = match message {
+                        ClientMessage::Submit { request, .. }
+                            if (self.is_rate_limited)(node, &request, self.now) =>
+                        {
+                            (
+                                request.encoded_len(),
+                                Message::LimitedSubmit(request.digest()),
+                            )
+                        }
                         ClientMessage::Submit { request, .. } => {
                             (request.encoded_len(), Message::Submit(request.digest()))
                         }
@@ -365,6 +400,7 @@ impl Model {
                 }
                 Effect::Complete(call, result) => {
                     let wait = self.now - self.submission_times[call.0];
+                    self.completed_calls.push(call);
                     self.results.push((wait, result));
                 }
                 Effect::Answer(..) => unreachable!("the model sends no query"),

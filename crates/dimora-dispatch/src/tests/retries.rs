@@ -16,7 +16,7 @@ fn time_out_requests(
 ) -> Vec<Arc<SignedRequest>> {
     let requests: Vec<_> = (0..request_count).map(|_| model.create_request()).collect();
     model.modes.fill(Mode::Refusing(refusal));
-    requests.iter().for_each(|it| model.submit(it.clone()));
+    requests.iter().for_each(|it| _ = model.submit(it.clone()));
     model.run(10_100, 0);
     assert_eq!(model.results.len(), request_count);
     assert_eq!(model.count_receipts(), 0);
@@ -29,7 +29,7 @@ fn retries_are_sent_before_new_requests_and_in_their_first_order() {
     let mut model = create_waiting_model();
     let requests = time_out_requests(&mut model, 3, Refusal::Overloaded);
     model.run(1000, 500);
-    (requests.iter().rev()).for_each(|it| model.submit(it.clone()));
+    (requests.iter().rev()).for_each(|it| _ = model.submit(it.clone()));
     model.modes[0] = Mode::Limited(1);
     model.run(5000, 0);
     let receipts = model.results.iter().map(|it| it.1.as_ref().unwrap());

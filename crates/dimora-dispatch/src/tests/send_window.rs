@@ -1,5 +1,7 @@
 //! Nodes that admit less than the bank sends, and backlogs that are no overload.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::Refusal;
@@ -150,4 +152,32 @@ fn entry_node_that_delays_its_barriers_keeps_no_request_in_the_client() {
     assert_all_settle(&mut model);
     let wait = model.get_longest_wait();
     assert!(wait < Duration::from_millis(600), "{wait:?}");
+}
+
+/// Each caller signs its transfer again 100 ms after a failure, as `send_transfers` does.
+#[test]
+fn callers_with_a_fixed_concurrency_stop_failing_after_a_burst() {
+    let mut model = create_admitting_model();
+    let (mut requests, mut retries) = (BTreeMap::new(), VecDeque::new());
+    let mut late_failure_count = 0;
+    model.completed_calls.clear();
+    for step in 0..1200 {
+        while requests.len() + retries.len() < 2 * CAPACITY_PER_S as usize {
+            let request = model.create_bulk_request(1);
+            requests.insert(model.submit(request.clone()), request);
+        }
+        while let Some((_, request)) = retries.pop_front_if(|it: &mut (usize, Arc<_>)| it.0 <= step)
+        {
+            let request = model.sign_again(&request);
+            requests.insert(model.submit(request.clone()), request);
+        }
+        model.run(10, if (100..300).contains(&step) { 100 } else { 0 });
+        for (call, (_, result)) in model.completed_calls.drain(..).zip(model.results.drain(..)) {
+            if let Some(request) = requests.remove(&call).filter(|_| result.is_err()) {
+                retries.push_back((step + 10, request));
+                late_failure_count += usize::from(step >= 800);
+            }
+        }
+    }
+    assert_eq!(late_failure_count, 0);
 }

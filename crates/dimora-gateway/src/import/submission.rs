@@ -30,6 +30,9 @@ const REQUEST_TRANSFER_COUNT: usize = 1000;
 /// A request also ends at about the size that those transfers can have, which a slow link still carries.
 const REQUEST_DETAILS_BYTES: usize = 500_000;
 const MAX_PENDING_REQUEST_COUNT: usize = 8;
+/// For how many timeouts a request that the nodes refuse as overloaded is submitted again. Each run starts at the
+/// first row, and on a cold id index the nodes admit one request of paid rows in about 35 s.
+const OVERLOAD_TIMEOUT_FACTOR: u32 = 60;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SubmissionError {
@@ -153,7 +156,9 @@ impl Submission {
             return Err(ImportError::from(error).into());
         }
         let mut submission = Self {
-            keyring: banks.keyring().with_overload_retries(),
+            keyring: banks
+                .keyring()
+                .with_overload_retries_for(banks.client().timeout() * OVERLOAD_TIMEOUT_FACTOR),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
             builder,
             pending_requests: VecDeque::new(),

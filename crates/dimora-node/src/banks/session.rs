@@ -339,7 +339,7 @@ impl Session<'_> {
                 context.metrics.refusals.record(&refusal);
                 NodeMessage::Refusal {
                     request_digest,
-                    refusal,
+                    refusal: refusal.convert_to_version(self.version),
                 }
             }
             ClientMessage::Query { id, query } => {
@@ -418,7 +418,7 @@ impl Session<'_> {
     }
 
     fn queue_response(&mut self, response: NodeMessage) {
-        if matches!(&response, NodeMessage::Refusal { refusal, .. } if *refusal == Refusal::Overloaded)
+        if matches!(&response, NodeMessage::Refusal { refusal, .. } if matches!(refusal, Refusal::Overloaded | Refusal::RateLimited))
         {
             self.refusal_bytes += OVERLOAD_REFUSAL_BYTES;
         }

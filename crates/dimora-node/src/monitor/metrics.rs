@@ -196,7 +196,7 @@ impl RefusalCounters {
 
     fn count_cause(&self, refusal: &Refusal) {
         let cause = match refusal {
-            Refusal::Overloaded => "overloaded",
+            Refusal::Overloaded | Refusal::RateLimited => "overloaded",
             Refusal::NoQuorum { .. } => "no_quorum",
             Refusal::NotReady => "not_ready",
             Refusal::InvalidSignature => "invalid_signature",

@@ -206,7 +206,7 @@ fn a_large_batch_delays_the_operators_next_command_only_by_its_bytes() {
     assert_eq!(fixture.submit_request(&batch), Ok(()));
     assert_eq!(
         fixture.submit_request(&next_command),
-        Err(Refusal::Overloaded)
+        Err(Refusal::RateLimited)
     );
     fixture.advance_time(Duration::from_secs(2));
     assert_eq!(fixture.submit_request(&next_command), Ok(()));

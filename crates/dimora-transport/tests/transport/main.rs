@@ -222,7 +222,7 @@ async fn client_version_1_is_refused_by_name() {
     let dialer = make_dialer(CLUSTER_ID, make_key(2)).with_versions(versions);
     let error = expect_connect_error(dialer, &endpoint).await.to_string();
     assert!(
-        error.contains("versions 1 to 1, and the node supports 2 to 4"),
+        error.contains("versions 1 to 1, and the node supports 2 to 5"),
         "{error}"
     );
 }

@@ -17,6 +17,7 @@ mod payments;
 mod procedures;
 mod resume;
 mod secrets;
+mod slow_link;
 mod statements;
 mod storage;
 mod watchdog;

@@ -25,9 +25,13 @@ async fn read_limit(cluster: &Cluster, metric: &str, limit: &str) -> f64 {
     read_metric(cluster, 0, &series).await
 }
 
-/// Sends `requests` without waiting, and returns how many the node refuses as overloaded.
-async fn count_overloaded(client: &mut RawClient, requests: Vec<Arc<SignedRequest>>) -> usize {
-    let (mut open_count, mut overloaded_count) = (requests.len(), 0);
+/// Sends `requests` without waiting, and returns how many the node refuses with `expected`.
+async fn count_refusals(
+    client: &mut RawClient,
+    requests: Vec<Arc<SignedRequest>>,
+    expected: Refusal,
+) -> usize {
+    let (mut open_count, mut refusal_count) = (requests.len(), 0);
     for request in requests {
         let is_resend = false;
         client
@@ -41,12 +45,12 @@ async fn count_overloaded(client: &mut RawClient, requests: Vec<Arc<SignedReques
             NodeMessage::Receipts { proofs, .. } => open_count -= proofs.len(),
             NodeMessage::Refusal { refusal, .. } => {
                 open_count -= 1;
-                overloaded_count += usize::from(refusal == Refusal::Overloaded);
+                refusal_count += usize::from(refusal == expected);
             }
             other => panic!("unexpected message {other:?}"),
         }
     }
-    overloaded_count
+    refusal_count
 }
 
 #[tokio::test]
@@ -242,7 +246,7 @@ async fn an_operator_can_submit_few_signatures_and_can_still_read() {
             .sign_request(submitter, &Operation::Admin(command))
     });
     let mut operator = cluster.connect(0, key).await;
-    assert!(count_overloaded(&mut operator, requests.collect()).await >= 50);
+    assert!(count_refusals(&mut operator, requests.collect(), Refusal::RateLimited).await >= 50);
     let (nonce, query) = ([0; 16], Query::AdminSequence);
     let read = cluster
         .spec
@@ -272,10 +276,9 @@ async fn a_suspended_bank_can_write_little() {
                 .sign_request(Submitter::Bank(BankId(bank)), &operation)
         });
         let mut client = cluster.connect(0, get_bank_key(bank)).await;
-        let is_refused = count_overloaded(&mut client, requests.collect()).await > 0;
-        // A session that has lacked processor time is refused whatever its bank.
-        let is_session_late = read_limit(&cluster, "hits_total", "session_delay_ms").await > 0.0;
-        assert!(is_refused == is_limited || (is_refused && is_session_late));
+        let refusal_count =
+            count_refusals(&mut client, requests.collect(), Refusal::RateLimited).await;
+        assert_eq!(refusal_count > 0, is_limited);
     }
 }
 
@@ -435,7 +438,7 @@ async fn backlog_in_a_socket_is_refused_while_the_sessions_lack_processor_time()
     }
     wait_until("the node refuses a part of the backlog", async || {
         let requests = (0..100).map(|_| cluster.sign_transfer(1, 2)).collect();
-        count_overloaded(&mut bank, requests).await > 0
+        count_refusals(&mut bank, requests, Refusal::Overloaded).await > 0
     })
     .await;
     assert!(read_limit(&cluster, "hits_total", "session_delay_ms").await > 0.0);
