@@ -30,6 +30,9 @@ const WIDENING_DELAY_FACTOR: u32 = 4;
 const LINK_TIME_FACTOR: u32 = 3;
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(60);
 
+/// Answers show no progress until their first TLS records are complete, which takes 13 nodes this long at 1 Mbit/s.
+const MAX_FIRST_RECORD_TIME: Duration = Duration::from_secs(2);
+
 /// When a query ends with [`Refusal::Pruned`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PruningQuorum {
@@ -197,13 +200,17 @@ impl Client {
         let weak_quorum = self.cluster().committee().weak_quorum();
         let mut round = QueryRound::new(self, query, extract);
         let round_trip = (self.session()).inspect(|dispatcher, _| dispatcher.get_min_round_trip());
-        let (mut spare_count, mut widening_delay) = (0, self.resend_delay() + round_trip);
-        let mut widen_at = Instant::now() + widening_delay;
+        let last_link_time = &self.session().last_link_time;
+        let first_record_time =
+            (LINK_TIME_FACTOR * last_link_time.load()).min(MAX_FIRST_RECORD_TIME);
+        let (mut spare_count, mut widening_delay) = (0, self.resend_delay());
+        let mut widen_at = Instant::now() + round_trip + first_record_time + widening_delay;
         loop {
             let answers = || round.answers.iter().map(|(.., answer)| answer);
             let counts = answers().map(|answer| answers().filter(|it| *it == answer).count());
             let (match_count, index) = counts.zip(0..).max().unwrap_or_default();
             if match_count >= weak_quorum {
+                last_link_time.store(round.link_time);
                 return Ok(round.answers.swap_remove(index).2);
             }
             if pruning_quorum == PruningQuorum::Weak && round.count_pruned_nodes() >= weak_quorum {

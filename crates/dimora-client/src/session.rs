@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use crossbeam_utils::atomic::AtomicCell;
 use dimora_dispatch::{CallId, DispatchError, Dispatcher, Effect, MAX_QUERY_COUNT, NodeFailure};
 use dimora_transport::Dialer;
 use dimora_types::{Answer, NodeId, NodeQuery, Query, Receipt, SignedRequest};
@@ -48,6 +49,8 @@ pub(crate) struct Session {
     pub resend_delay: Duration,
     pub query_size: QuerySize,
     pub download_window: DownloadWindow,
+    /// For how long the last agreed answer was arriving from f+1 nodes. It is zero on a fast link.
+    pub last_link_time: AtomicCell<Duration>,
     pub entry_tail: SharedTail,
     /// The limit on the messages that wait for one connection. A node that exceeds it has stopped
     /// reading, and is disconnected.
@@ -119,6 +122,7 @@ impl Session {
             resend_delay: config.resend_delay,
             query_size: QuerySize::default(),
             download_window: DownloadWindow::default(),
+            last_link_time: AtomicCell::default(),
             entry_tail: SharedTail::default(),
             queue_capacity: 2 * (config.max_pending_count.min(1 << 24) + MAX_QUERY_COUNT),
             runtime: Handle::current(),
