@@ -61,6 +61,8 @@ pub(crate) struct Rules {
 
     /// A guard's record is retained as long as the one that it replaces, even if that is void.
     pub keeps_guard_retention: bool,
+    /// Each entry that one command makes for a bank has its own id.
+    pub numbers_postings: bool,
     /// A pending guard counts only while a reservation holds it.
     pub counts_guard_holders: bool,
     /// The start of an era keeps the rejections of early commands, executes the records of lost eras from
@@ -96,6 +98,7 @@ const CURRENT: Rules = Rules {
     times_tallies_by_running_time: true,
     allows_excess_pending: true,
     keeps_guard_retention: true,
+    numbers_postings: true,
     counts_guard_holders: true,
     keeps_commands_across_eras: true,
     frees_expired_cover: true,

@@ -4,6 +4,7 @@ use super::{CURRENT, Rules};
 
 pub(super) const RULES: Rules = Rules {
     keeps_guard_retention: false,
+    numbers_postings: false,
     counts_guard_holders: false,
     keeps_commands_across_eras: false,
     frees_expired_cover: false,

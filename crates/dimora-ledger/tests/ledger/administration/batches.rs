@@ -70,6 +70,27 @@ fn a_batch_executes_every_action_or_none() {
 }
 
 #[test]
+fn each_posting_of_a_bank_in_a_batch_has_its_own_id_from_version_5_on() {
+    for (version, step) in [(RuleVersion::V4, 0), (RuleVersion::V5, 1 << 64)] {
+        let mut fixture = Fixture::new();
+        fixture.cluster.rule_version = version;
+        let actions = vec![
+            build_funding(1, 5),
+            build_funding(2, 5),
+            build_funding(1, 5),
+            build_withdrawal(1, 7),
+        ];
+        fixture.execute_action(build_batch(actions)).unwrap();
+        let list_ids = |bank| Vec::from_iter(fixture.get_entries(bank).iter().map(|it| it.id));
+        assert_eq!(
+            list_ids(1),
+            [1, 1 + step, 1 + 2 * step].map(TransferId::from)
+        );
+        assert_eq!(list_ids(2), [TransferId::from(1)]);
+    }
+}
+
+#[test]
 fn the_actions_of_a_batch_are_checked_against_each_other() {
     let set_key = |key| AdminAction::SetBankKey {
         bank: BankId(1),
