@@ -10,4 +10,4 @@
 
 **Cost.** One ordered read whenever a feed is 32 updates behind.
 
-**Tests.** `feeds::feed_that_misses_updates_delivers_the_credit_of_a_quiet_currency` in `dimora-client`.
+**Tests.** `feeds::feed_that_misses_updates_delivers_the_credit_of_a_quiet_currency` and `hostile_node_conceals_no_quiet_currency_behind_a_busy_one` in `dimora-client`.

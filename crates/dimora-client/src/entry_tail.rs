@@ -274,3 +274,43 @@ fn agree_on_tail(
         entries: sequences.map_while(find_agreed_entry).collect(),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use dimora_ledger::testing::TestCluster;
+
+    use super::*;
+    use crate::{ClientConfig, ClusterContext};
+
+    #[tokio::test]
+    async fn hostile_node_conceals_no_quiet_currency_behind_a_busy_one() {
+        let cluster = TestCluster::from_spec(TestCluster::build_spec(4, 1)).file;
+        let client = Client::new_observer(
+            ClusterContext::new(cluster.clone()),
+            ClientConfig::default(),
+        );
+        let mut poller = Poller::new(client, BankId(1), broadcast::channel(1).0);
+        let mut record_counts = |node, counts: &[(Currency, u64)]| {
+            let build_tail = |&(currency, entry_count)| AccountTail {
+                currency,
+                entry_count,
+                entries: Vec::new(),
+            };
+            let answer = NodeAnswer {
+                key: cluster.committee().get_key(NodeId(node)).copied(),
+                era_id: *cluster.era_id(),
+                tails: counts.iter().map(build_tail).collect(),
+            };
+            poller.record_answer(NodeId(node), Some(answer));
+        };
+        // Node 0 omits USD, and completes the agreement on EUR with each correct node in turn.
+        for (correct_node, euro_count) in [(1, 1), (2, 2)] {
+            record_counts(0, &[(Currency::EUR, euro_count)]);
+            record_counts(
+                correct_node,
+                &[(Currency::EUR, euro_count), (Currency::USD, 1)],
+            );
+        }
+        assert_eq!(poller.get_known_count(Currency::USD), 1);
+    }
+}

@@ -302,3 +302,24 @@ fn text_ids_outlast_a_new_signing_key_and_a_missing_secret_is_reported() {
         assert!(export.stdout.contains(expected), "{export:?}");
     }
 }
+
+#[test]
+fn gateway_reads_a_repaired_secret_file_at_once() {
+    let fixture = Fixture::start_cluster(4);
+    let payer = Gateway::start(&fixture, 1);
+    assert_eq!(
+        pay_creditor(&payer, 1, "DIMOZZ02", "Ann"),
+        build_settled(false)
+    );
+    (fixture.run_as_bank(2, "account details-key --rotate")).expect_code(0);
+    let secret = fixture.read_file(PAYEE_SECRET);
+    let lines = secret
+        .split_inclusive('\n')
+        .filter(|it| !it.starts_with("1 "));
+    fixture.write_file(PAYEE_SECRET, &lines.collect::<String>());
+    let payee = Gateway::start(&fixture, 2);
+    let read_credit = || payee.watch_credits("", &[]).nth(1).unwrap().2;
+    assert_eq!(read_credit()["details_error"], "details_key_missing");
+    fixture.write_file(PAYEE_SECRET, &secret);
+    assert_eq!(read_credit()["details"]["Cdtr"]["Nm"], "Ann");
+}
