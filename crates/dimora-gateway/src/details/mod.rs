@@ -35,6 +35,9 @@ pub enum DetailsError {
     TooLarge(usize),
     #[error(transparent)]
     Syntax(#[from] serde_json::Error),
+    /// The message starts with the path of the value.
+    #[error(transparent)]
+    InvalidValue(serde_path_to_error::Error<serde_json::Error>),
 }
 
 impl TryFrom<Element> for CustomerDetails {
@@ -73,7 +76,16 @@ impl CustomerDetails {
         if text.len() > MAX_TEXT_BYTES {
             return Err(DetailsError::TooLarge(text.len()));
         }
-        serde_json::from_str::<Self>(text)?.to_checked_json()
+        let mut deserializer = serde_json::Deserializer::from_str(text);
+        let details: Self =
+            serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
+                match error.path().iter().len() {
+                    0 => DetailsError::Syntax(error.into_inner()),
+                    _ => DetailsError::InvalidValue(error),
+                }
+            })?;
+        deserializer.end()?;
+        details.to_checked_json()
     }
 
     /// Checks details that a caller has written, and returns their canonical JSON.

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::error::ApiError;
 use super::extract::parse_optional_time;
 use crate::banks::HeadOffices;
-use crate::details::CustomerDetails;
+use crate::details::{CustomerDetails, DetailsError};
 use crate::import::{WrittenId, check_new_text_id, derive_text_id, normalize_reference};
 use crate::redating::AmendableTransfer;
 use crate::two_phase::make_instant;
@@ -132,8 +132,10 @@ impl TransferBody {
             make_instant(&mut transfer, accepted_at.saturating_add(instant_timeout));
         }
         let details = (self.details.as_ref()).map(|json| CustomerDetails::check_json(json.get()));
-        let details =
-            (details.transpose()).map_err(|cause| ApiError::from_field("details", cause))?;
+        let details = details.transpose().map_err(|cause| match cause {
+            DetailsError::InvalidValue(_) => ApiError::from_invalid(cause).prefix_path("details"),
+            _ => ApiError::from_field("details", cause),
+        })?;
         let head_office = head_offices.get(&transfer.payee).copied();
         let mut item = id.complete_transfer(transfer, created_at, &self.payee, head_office);
         item.details = details.map(|json| json.as_bytes().into());
