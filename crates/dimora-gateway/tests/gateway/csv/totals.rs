@@ -290,6 +290,14 @@ fn whole_number_after_an_unknown_label_is_the_count_or_the_sum() {
     import_with_options(format!("Filiale: 7\n{TABLE}"), &options).unwrap();
 }
 
+/// It has the form of `Week 3`.
+#[test]
+#[should_panic(expected = "the file is paid against its count")]
+fn count_without_a_colon_after_an_unknown_label_is_compared() {
+    let result = import_in_euros(&format!("Aantal 3\n{TABLE}"));
+    assert!(result.is_err(), "the file is paid against its count");
+}
+
 #[test]
 fn lower_total_after_a_phrase_is_compared() {
     let input = format!("Sum of all payments 5.00\n{TABLE}");
