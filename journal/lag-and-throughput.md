@@ -28,6 +28,18 @@ These are simulated with one seed, real clients that do not retry, and a hundred
 
 The rule does catch the primary. But each star beside a correct primary is a second replacement within 10 minutes, and the last row shows that hostile lanes can provoke one at any load. Demanding f+1 full lanes would leave a primary free to throttle the f busiest. So the rule buys throughput with P4, and the allowance with memory.
 
+### Real processes
+
+Four nodes ran on 8 cores of a shared host, one run each. The generators' p99 lateness was 2 to 8 ms. The last column is a release build with its data in memory, and so is the second figure of 0.3.0 in the last row. The rule was only simulated.
+
+| load | primary | 0.3.0 | allowance |
+|---|---|---|---|
+| 28,000/s, 50 per request, 2,000 bytes of details | 1 s late, in the cooldown | 61% | 100% |
+| | syncs of 300 ms, in the cooldown | 53% | 99% |
+| 31,000/s, 20 per request, 4,000 bytes | 230 ms late, outside it | 59%, 71% | 100% |
+
+So the bug needed no cooldown. Debug builds of the fix on the busier host saved 98% and 93% in the first row. In the second they saved all but 0.2%, and `lag` replaced the primary after 39 s. In the third they saved 87%, and in a later pair of runs the control too missed a third of the load.
+
 ## The other ways to lower the load
 
 | way | finding |
@@ -52,4 +64,5 @@ The rule does catch the primary. But each star beside a correct primary is a sec
 
 - A lane can hold 96 MiB between ack and execution instead of 12 MiB, but only by carrying 65 MB/s under a lag of 1 s. A hostile lane is acked at 33 MB/s, for 1.6 s.
 - Hostile lanes put more into the block after a stall. The written trials with full lanes wait 5.4 s instead of 5.0 under one hostile primary, and 7.0 s instead of 6.6 under four.
+- At 24,000 transfers/s with 4,000 bytes under a lag of 1 s, a real node peaked at 633 MiB instead of 333 MiB, and saved over twice as much. When all nodes were then killed, receipts resumed after 7 s and a resignation, instead of 3 to 4 s. That is one run each, and the cause was not traced.
 - Beyond seven budgets a lag limits a lane again, and no rule counts that.

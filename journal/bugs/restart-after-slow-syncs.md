@@ -39,7 +39,7 @@ Both thresholds remove the replacements, but let a hostile node end a correct pr
 
 **Fix.** The disks can tell them apart. The restarted voters complain only if the cluster is fast again, and then a third peer that had admitted the proposal would have prepared it. So once f+1 responsive peers have restarted, the primary's allowance follows the current excess latency, which is all that those voters know, instead of the worst one. On disks that stay slow nothing changes.
 
-**Cost.** The view still ends, by a resignation.
+**Cost.** The view still ends, by a resignation. This fix was checked in the simulator only.
 
 **Tests.** `restarts::voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_no_primary`, which was expected to fail with a limit of one replacement, and its twin for a distant node. `restarts::hostile_node_that_restarts_with_a_correct_one_on_slow_disks_ends_no_view` holds the case that rejected the two thresholds.
 
