@@ -14,6 +14,9 @@ const QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// It exceeds the number of nodes that take turns, so the greatest rate is at least that of a correct node.
 const RATE_SAMPLE_COUNT: usize = 16;
 
+/// A smaller download measures the round trip, and would displace the rates of the large ones.
+const MIN_SAMPLE_BYTES: usize = 64 << 10;
+
 /// A download is overdue after this multiple of the time that the greatest recent rate gives it.
 const OVERDUE_FACTOR: f64 = 2.5;
 
@@ -94,12 +97,12 @@ impl DownloadPermit {
             state
                 .window
                 .record_delivery(share, delay, 2 * round_trip + QUEUE_DELAY);
-            if state.rates.len() == RATE_SAMPLE_COUNT {
-                state.rates.pop_front();
+            if share.concurrent_bytes >= MIN_SAMPLE_BYTES {
+                if state.rates.len() == RATE_SAMPLE_COUNT {
+                    state.rates.pop_front();
+                }
+                (state.rates).push_back(share.concurrent_bytes as f64 / delay.as_secs_f64());
             }
-            state
-                .rates
-                .push_back(share.concurrent_bytes as f64 / delay.as_secs_f64());
         }
     }
 }

@@ -24,6 +24,9 @@ use crate::node_queries::build_answer_failure;
 /// The delay before a node that lacked a block is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
+/// No node's claim of the size counts. A larger value gives a hostile node more time, and a smaller one causes copies.
+const EXPECTED_EXTRACT_BYTES: usize = 256 << 10;
+
 /// The downlink is idle in a resend delay in which less arrives.
 const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
@@ -39,7 +42,11 @@ impl Client {
         let verify = &verify;
         let fetch =
             |node| async move { verify(self.download_extract(node, day, min_height).await?).await };
-        let permit = (self.session().download_window.acquire(EXTRACT_PAGE_BYTES)).await;
+        let permit = (self
+            .session()
+            .download_window
+            .acquire(EXPECTED_EXTRACT_BYTES))
+        .await;
         Ok(self.fetch_from_any_node(ranking, &permit, fetch).await?.1)
     }
 

@@ -30,7 +30,8 @@ impl Default for DispatchConfig {
             unavailable_timeout: Some(Duration::from_secs(3)),
             overload_timeout: Some(Duration::from_millis(250)),
             resend_delay: Duration::from_millis(500),
-            connect_timeout: Duration::from_secs(2),
+            // It exceeds a round trip of 2 s, the longest that a client must work with.
+            connect_timeout: Duration::from_millis(2200),
             idle_timeout: Duration::from_secs(60),
             probe_interval: Some(Duration::from_secs(20)),
             max_pending_count: 1 << 17,

@@ -185,12 +185,7 @@ impl Dispatcher {
         let sequence = self.allocate_sequence();
         self.sequences.insert(request.digest(), sequence);
         let earlier_attempt = self.failed_requests.take_attempt(&request);
-        if earlier_attempt.is_none() {
-            self.rate_meter.record_request(request.encoded_len(), now);
-            let has_backlog = self.count_waiting_requests() > 0;
-            self.backlog_trend.record_request(has_backlog, now);
-        }
-        let pending = PendingRequest {
+        let mut pending = PendingRequest {
             earlier_attempt,
             request,
             submitted_at: now,
@@ -206,6 +201,10 @@ impl Dispatcher {
             rate_limit: RateLimitState::new(earlier_attempt.is_some_and(|it| it.is_rate_limited)),
             calls,
         };
+        if earlier_attempt.is_none() {
+            (self.rate_meter).record_request(pending.request.encoded_len(), now);
+            self.record_demand(&mut pending, now);
+        }
         self.pending.insert(sequence, pending);
         if !self.parked.is_empty() || !self.route_request(sequence, now) {
             self.parked.insert(sequence, &self.pending[&sequence]);

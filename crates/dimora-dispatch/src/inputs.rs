@@ -78,7 +78,6 @@ impl Dispatcher {
             if let Some(pending) = sequence.and_then(|sequence| self.remove_request(sequence)) {
                 self.last_receipt_at = now;
                 self.last_latency = now.saturating_sub(pending.submitted_at);
-                self.backlog_trend.record_receipt(now);
                 let health = self.router.health_mut(node);
                 health.record_receipt(now);
                 if let [holder] = pending.holders[..]
@@ -86,7 +85,7 @@ impl Dispatcher {
                 {
                     health.send_window.record_receipt(holder.end_offset);
                 }
-                self.record_limited_receipt(&pending, node);
+                self.record_limited_receipt(&pending, node, now);
                 self.judge_holders(&pending, node, &receipt, now);
                 if let Some(sequence) = sample {
                     self.schedule_order_check(sequence, &pending, now);

@@ -48,6 +48,8 @@ pub enum Lie {
     LaggingUpdates(usize),
     /// No answer to a query for updates.
     IgnoredUpdates,
+    /// No lie, but every request is refused for its kind.
+    RateLimited,
     /// No lie, but every connection is closed.
     Unreachable,
     /// `NotReady` for every history query.
@@ -394,6 +396,14 @@ impl MockCluster {
             let response = match connection.reader.read_message().await? {
                 ClientMessage::Submit { request, .. } if self.lose_receipt(node, &request) => {
                     return Ok(());
+                }
+                ClientMessage::Submit { request, .. }
+                    if self.state.lock().unwrap().lies[node.index()] == Some(Lie::RateLimited) =>
+                {
+                    NodeMessage::Refusal {
+                        request_digest: request.digest(),
+                        refusal: Refusal::RateLimited,
+                    }
                 }
                 ClientMessage::Submit { request, .. } => self.answer_request(node, request),
                 ClientMessage::Query { query, .. } if self.ignore_query(node, &query) => continue,

@@ -11,7 +11,7 @@ use dimora_types::{BankId, Submitter};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{advance, sleep, timeout};
 
-use crate::mock::{MockCluster, create_transfer};
+use crate::mock::{Lie, MockCluster, create_transfer};
 
 #[derive(Default)]
 struct SilentConnector {
@@ -123,4 +123,22 @@ async fn handshake_that_advances_beyond_the_connect_timeout_is_no_lost_quorum() 
     let client = MockCluster::start().await.create_client_with(1, config);
     let transfer = create_transfer(1, 2, 1);
     client.send_transfer(transfer).await.unwrap();
+}
+
+/// The nodes admit a request of old ids only after a debt that can last several timeouts.
+#[tokio::test]
+async fn client_of_an_import_waits_for_a_rate_limit_that_outlasts_the_timeout() {
+    let mock = MockCluster::start().await;
+    (0..4).for_each(|index| mock.set_lie(index, Lie::RateLimited));
+    let client = mock.create_client(1).with_overload_retries(true);
+    let import_client = client.with_overload_retries_for(60 * client.timeout());
+    let import = tokio::spawn(async move { import_client.get_accounts().await });
+    let result = client.get_accounts().await;
+    assert!(
+        matches!(result, Err(ClientError::Overloaded { .. })),
+        "{result:?}"
+    );
+    sleep(Duration::from_secs(2)).await;
+    (0..4).for_each(|index| mock.clear_lie(index));
+    import.await.unwrap().unwrap();
 }

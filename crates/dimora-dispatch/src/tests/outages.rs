@@ -149,6 +149,14 @@ fn failed_handshakes_are_no_lost_quorum_while_a_retry_is_in_its_last_round_trip(
     }
 }
 
+#[test]
+fn handshake_with_a_round_trip_of_2_s_is_not_restarted() {
+    let mut model = Model::with_node_count(DispatchConfig::default(), 4);
+    model.modes.fill(Mode::Paused);
+    model.run(2100, 1);
+    assert!(model.dispatcher.router.get_failures(model.now).0.is_empty());
+}
+
 /// The first attempts time out unanswered, and the first answer to a retry arrives after 4.6 s.
 #[test]
 #[should_panic(expected = "a distant cluster was reported as unavailable")]
