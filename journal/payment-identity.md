@@ -2,16 +2,17 @@
 
 **Problem.** Guards, the ids of returns and recalls, and the currency of a notice were derived from the directory and the accounts at the time of each copy. A branch that registered, or a new account, gave a repeat another identity.
 
-**Rule.** An alias changes its bank in one way only: a branch's BIC names the head office until the branch registers. So both share the keys of their guards, and the head office of a bank never changes. 0.3.0 wrote guards under the branch's own id, some of them for good, so a payment to such a branch checks those too. A message about an earlier payment takes its bank and currency from the ledger's record of that payment, or of its own earlier copy.
+**Rule.** An alias changes its bank in one way only: a branch's BIC names the head office until the branch registers. So both share the keys of their guards, and the head office of a bank never changes. 0.3.0 wrote guards under the branch's own id, some of them for good, so a payment to such a branch checks and writes those too. A message about an earlier payment takes its bank and currency from the ledger's record of that payment, or of its own earlier copy.
 
 ## Options
 
 | option | result |
 |---|---|
-| write the branch's guard, and read the head office's before sending | A node can hold the first copy back until after the read. |
+| always write the branch's guards, and read the head office's before sending | A node can hold the first copy back until after the read. |
 | four slots for guards | It changes the wire format and the path of every transfer, for a rare case. |
 | probe a guard with a transfer that cannot settle | It leaves a record under an id, and shows in reports. |
-| **write the head office's guards, and check the branch's** | One guard of the branch fits in a free slot. Two need an ordered read, `Query::Guards`. Only a program of 0.3.0 still writes them, so only its copy in flight can pass that read. |
+| write the head office's guards, and only check the branch's | It was built first. A program of 0.3.0 then paid a copy again: [bugs/released-repeat-to-branch.md](bugs/released-repeat-to-branch.md). |
+| **write both where they fit** | A payment with one guard writes it under both keys. One with two writes the branch's, after an ordered read of the head office's, `Query::Guards`. That leaves the race of the first option, for a rewritten id whose first copy is in flight while the branch registers. |
 
 A transaction with a UETR writes the guard of its identifiers too, with one value for all UETRs. A value for each UETR would make two equal payments with different UETRs a conflict.
 

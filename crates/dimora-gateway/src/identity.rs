@@ -5,7 +5,8 @@
 //! [`BankResolver::find_head_office`] never changes its answer.
 //!
 //! Release 0.3.0 wrote those keys with the branch's own id, and the ledger keeps some of them for
-//! good. So a transfer to such a branch is also checked against these *branch guards*.
+//! good. A bank may also still run that release. So a transfer to such a branch checks and writes
+//! these *branch guards* too.
 //!
 //! [`BankResolver::find_head_office`]: crate::banks::BankResolver::find_head_office
 
@@ -36,8 +37,9 @@ pub(crate) fn derive_stable_guards(
     (derive_guards(&to_head_office), payee_guards)
 }
 
-/// Makes the ledger compare the branch guards of `items`. One fits beside a transfer's single guard.
-/// Two are looked up, and replace the transfer's own if they are in conflict, so that the ledger
+/// Makes the ledger compare both the guards and the branch guards of `items`. A single one of each fits in
+/// a transfer. Of two each, the transfer keeps its branch guards, which are all that release 0.3.0
+/// reads. The others are looked up, and are sent only if they are in conflict, so that the ledger
 /// records that conflict.
 pub(crate) async fn apply_branch_guards(
     client: &Client,
@@ -47,15 +49,32 @@ pub(crate) async fn apply_branch_guards(
     for item in items.iter_mut() {
         match (&mut item.transfer.repeat_checks.guards, item.branch_guards) {
             (_, [None, None]) => {}
-            ([_, slot @ None], [Some(guard), None]) | ([slot @ None, _], [None, Some(guard)]) => {
-                *slot = Some(convert_to_check(guard));
-            }
+            ([_, slot @ None], [guard, None]) | ([slot @ None, _], [None, guard]) => *slot = guard,
             _ => full_items.push(item),
         }
     }
-    let pages = full_items.chunks_mut(MAX_GUARD_LOOKUP_COUNT);
-    let reads: Vec<_> = pages.map(|page| look_up_guards(client, page)).collect();
-    try_join_all(reads).await.map(drop)
+    let lookups = (full_items.iter())
+        .map(|item| build_lookup(&item.transfer, item.transfer.repeat_checks.guards));
+    let conflicts = look_up_guards(client, lookups.collect()).await?;
+    for (item, has_conflict) in full_items.into_iter().zip(conflicts) {
+        if !has_conflict {
+            item.transfer.repeat_checks.guards = item.branch_guards;
+        }
+    }
+    Ok(())
+}
+
+/// Returns for each of `items` whether one of its guards or branch guards would stop it as a new id.
+pub(crate) async fn find_guard_conflicts(
+    client: &Client,
+    items: &[AmendableTransfer],
+) -> Result<Vec<bool>, ClientError> {
+    let lookups = items.iter().flat_map(|item| {
+        [item.transfer.repeat_checks.guards, item.branch_guards]
+            .map(|guards| build_lookup(&item.transfer, guards))
+    });
+    let conflicts = look_up_guards(client, lookups.collect()).await?;
+    Ok(conflicts.chunks(2).map(|it| it.contains(&true)).collect())
 }
 
 pub(crate) fn convert_to_check(guard: Guard) -> Guard {
@@ -65,28 +84,33 @@ pub(crate) fn convert_to_check(guard: Guard) -> Guard {
     }
 }
 
+fn build_lookup(transfer: &Transfer, guards: Guards) -> GuardLookup {
+    GuardLookup {
+        created_at: transfer.created_at,
+        checks: RepeatChecks {
+            guards,
+            ..transfer.repeat_checks
+        },
+    }
+}
+
+/// Returns for each of `lookups` whether it is in conflict.
 async fn look_up_guards(
     client: &Client,
-    items: &mut [&mut AmendableTransfer],
-) -> Result<(), ClientError> {
-    let lookups = items.iter().map(|item| GuardLookup {
-        created_at: item.transfer.created_at,
-        checks: RepeatChecks {
-            guards: item.branch_guards,
-            ..item.transfer.repeat_checks
-        },
-    });
-    let (query, item_count) = (Query::Guards(lookups.collect()), items.len());
-    let answer = client.read(query, |outcome| match outcome {
-        Outcome::Guards(conflicts) if conflicts.len() == item_count => Some(conflicts.clone()),
-        _ => None,
-    });
-    for (item, has_conflict) in items.iter_mut().zip(answer.await?.value) {
-        if has_conflict {
-            item.transfer.repeat_checks.guards = item.branch_guards;
-        }
+    lookups: Vec<GuardLookup>,
+) -> Result<Vec<bool>, ClientError> {
+    let mut reads = Vec::new();
+    for page in lookups.chunks(MAX_GUARD_LOOKUP_COUNT) {
+        let count = page.len();
+        reads.push(
+            client.read(Query::Guards(page.to_vec()), move |outcome| match outcome {
+                Outcome::Guards(conflicts) if conflicts.len() == count => Some(conflicts.clone()),
+                _ => None,
+            }),
+        );
     }
-    Ok(())
+    let answers = try_join_all(reads).await?;
+    Ok(answers.into_iter().flat_map(|it| it.value).collect())
 }
 
 /// Returns true if `bank` has registered in block `height` or later.

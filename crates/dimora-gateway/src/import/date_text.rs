@@ -119,6 +119,13 @@ pub fn convert_to_date(time: Timestamp) -> Date {
     Offset::UTC.to_datetime(instant).date()
 }
 
+/// Recognises the English name of a month, or its abbreviation.
+pub(super) fn is_month_name(word: &str) -> bool {
+    word.eq_ignore_ascii_case("sept")
+        || jiff::fmt::strtime::parse("%b", word).is_ok()
+        || jiff::fmt::strtime::parse("%B", word).is_ok()
+}
+
 #[cfg(test)]
 mod tests {
     use jiff::civil::date;

@@ -158,10 +158,16 @@ pub enum Problem {
     CoarseDate,
     #[error(
         "{0:?} is new, and a spreadsheet would convert it or may have written it, so one payment could \
-         get two ids. If a spreadsheet has saved this file, restore its ids. Otherwise give the unpaid \
-         rows ids that start with a word such as PAYMENT, or keep them and pass --allow-ambiguous-ids. Never change a paid id"
+         get two ids. If a spreadsheet has saved this file, restore its ids, since the row may be paid \
+         under the original one. Otherwise give the unpaid rows ids that start with a word such as PAYMENT, or keep \
+         them and pass --allow-ambiguous-ids. Never change a paid id"
     )]
     ConvertibleId(String),
+    #[error(
+        "a transfer with a similar id has this payee and amount, so this file may be a repeat whose ids \
+         a spreadsheet has rewritten; restore its ids, and do not pay its rows again under new ones"
+    )]
+    RewrittenIds,
     #[error("{0:?} is not a UUID")]
     InvalidUuid(String),
     #[error(transparent)]

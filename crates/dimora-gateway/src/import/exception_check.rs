@@ -60,13 +60,18 @@ impl CheckedException {
         matches!(&self.exception.action, ExceptionAction::Send(linked) if linked.money.is_none())
     }
 
-    fn check_payment(&mut self, payment: &OriginalPayment) {
+    fn find_difference(&self, payment: &OriginalPayment) -> Option<Problem> {
         let exception = &self.exception;
-        self.currency = Some(payment.money.currency);
-        self.problem = (exception
+        let is_sent = matches!(exception.action, ExceptionAction::Send(_));
+        (exception
             .stated
-            .check_payment(exception.original_id, payment))
-        .err();
+            .check_payment(exception.original_id, payment, is_sent))
+        .err()
+    }
+
+    fn check_payment(&mut self, payment: &OriginalPayment) {
+        self.currency = Some(payment.money.currency);
+        self.problem = self.find_difference(payment);
     }
 
     /// Makes every comparison but that of the identifiers in the original's entry.
@@ -126,11 +131,7 @@ impl CheckedException {
         let deliveries = delivered.list_deliveries(key, &cluster);
         let may_mean_expired = |delivery: &Delivery| {
             delivery.expires_at.is_some_and(|time| time < window_start)
-                && (self
-                    .exception
-                    .stated
-                    .check_payment(key.id, &delivery.payment))
-                .is_ok()
+                && self.find_difference(&delivery.payment).is_none()
         };
         // The ledger itself executes no return or notice that is dated before the window.
         let is_old_message = !matches!(self.exception.action, ExceptionAction::Send(_))

@@ -363,7 +363,7 @@ impl Planner {
         let mut invalid = self.build_invalid_transfer(instruction.id, instruction.dates);
         let guards = item.transfer.repeat_checks.guards;
         invalid.transfer.repeat_checks.guards = guards.map(|it| it.map(convert_to_check));
-        invalid.branch_guards = item.branch_guards;
+        invalid.branch_guards = item.branch_guards.map(|it| it.map(convert_to_check));
         Action::Reject(invalid, rejection)
     }
 

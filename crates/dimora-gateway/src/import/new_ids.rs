@@ -1,20 +1,22 @@
 //! The ids that a new payment may not have, although earlier releases have paid under them.
 //!
-//! Invariant: such an id is sent only if the ledger knows it already. So a repeat still gets its
-//! outcome, and nobody is told to pay it again under a better id.
+//! Invariant: such an id is sent only if the ledger knows it already, or if a guard stops it. So a
+//! repeat still gets its outcome, and nobody is told to pay it again under a better id.
 
 use dimora_client::{Client, ClientError};
 use dimora_types::{TransferId, TransferKey, TransferStatus};
-use futures::{StreamExt as _, TryStreamExt as _, stream};
-use jiff::fmt::strtime;
+use futures::{StreamExt as _, stream};
 
+use super::date_text::is_month_name;
 use super::error::{Problem, name_field};
 use super::instruction::{Instruction, OriginalIds, derive_text_id};
 use super::options::ImportOptions;
 use super::payment_file::FileFormat;
+use super::transfer_builder::TransferBuilder;
 use super::unset_id::is_placeholder;
 use super::words::is_digits;
 use crate::guards::{Decimal, Form, MAX_EXACT_DIGIT_COUNT, split_parts};
+use crate::identity::find_guard_conflicts;
 use crate::message_id::parse_message_id;
 
 const MAX_CONCURRENT_READ_COUNT: usize = 256;
@@ -63,11 +65,6 @@ pub fn is_convertible(text: &str) -> bool {
         part.parse()
             .is_ok_and(|month: u8| (1..=12).contains(&month))
     };
-    let is_month_name = |part: &&str| {
-        part.eq_ignore_ascii_case("sept")
-            || strtime::parse("%b", part).is_ok()
-            || strtime::parse("%B", part).is_ok()
-    };
     match (Form::parse(text), &parts[..]) {
         (Some(Form::Date(_)), _) => true,
         // A time such as `3 P`.
@@ -89,7 +86,7 @@ pub fn is_convertible(text: &str) -> bool {
                 && parts.iter().any(is_month)
                 && parts.iter().all(is_day_or_year)
         }
-        (Some(Form::Plain), _) if parts.iter().any(is_month_name) => true,
+        (Some(Form::Plain), _) if parts.iter().any(|it| is_month_name(it)) => true,
         _ => Decimal::parse(text).is_some_and(|number| {
             let has_exponent = text.contains(['e', 'E']);
             number.digits.len() > MAX_EXACT_DIGIT_COUNT
@@ -116,24 +113,37 @@ pub async fn check_new_text_id(
     Ok(result)
 }
 
-/// Returns the position and the problem of the first of `instructions` that is new, and may not be.
+/// Returns the position and the problem that refuse `instructions`, if one is new and may not be.
 pub(super) async fn find_refused_id(
     client: &Client,
     instructions: impl Iterator<Item = Instruction>,
-    format: FileFormat,
+    builder: &TransferBuilder,
     options: &ImportOptions,
 ) -> Result<Option<(u64, Problem)>, ClientError> {
     let candidates = instructions.filter_map(|item| {
-        let problem = check_new_ids(format, &item.original, options).err()?;
-        Some((item.id, item.position, problem))
+        let problem = check_new_ids(builder.format, &item.original, options).err()?;
+        Some((item, problem))
     });
-    let reads = stream::iter(candidates).map(|(id, position, problem)| async move {
-        Ok::<_, ClientError>((!is_known_id(client, id).await?).then_some((position, problem)))
+    let reads = stream::iter(candidates).map(|(item, problem)| async move {
+        Ok::<_, ClientError>((!is_known_id(client, item.id).await?).then_some((item, problem)))
     });
-    let mut results = reads.buffered(MAX_CONCURRENT_READ_COUNT);
-    while let Some(result) = results.try_next().await? {
-        if result.is_some() {
-            return Ok(result);
+    let mut pages = (reads.buffered(MAX_CONCURRENT_READ_COUNT)).chunks(MAX_CONCURRENT_READ_COUNT);
+    // The first id that a guard recognises. The file's new ids may then be rewrites too.
+    let mut rewritten = None;
+    while let Some(page) = pages.next().await {
+        let unknown: Vec<_> =
+            (page.into_iter().filter_map(Result::transpose)).collect::<Result<_, _>>()?;
+        let transfers = Vec::from_iter(unknown.iter().map(|it| builder.build_transfer(&it.0)));
+        let conflicts = find_guard_conflicts(client, &transfers).await?;
+        let mut refused = None;
+        for ((item, problem), has_conflict) in unknown.into_iter().zip(conflicts) {
+            match has_conflict {
+                true => rewritten.get_or_insert((item.position, Problem::RewrittenIds)),
+                false => refused.get_or_insert((item.position, problem)),
+            };
+        }
+        if refused.is_some() {
+            return Ok(rewritten.or(refused));
         }
     }
     Ok(None)

@@ -90,8 +90,14 @@ impl StatedOriginal {
         }
     }
 
-    /// `id` is that of `payment`.
-    pub fn check_payment(&self, id: TransferId, payment: &OriginalPayment) -> Result<(), Problem> {
+    /// `id` is that of `payment`. If that has no identifiers, its recall may state any. So they are
+    /// compared only if the message cannot be such a recall or its answer, as `may_quote_recall` says.
+    pub fn check_payment(
+        &self,
+        id: TransferId,
+        payment: &OriginalPayment,
+        may_quote_recall: bool,
+    ) -> Result<(), Problem> {
         let money = payment.money;
         if let Some((path, text, _)) = self.amounts.iter().find(|it| it.2 != Some(money)) {
             return report_difference(path, text, money);
@@ -102,7 +108,9 @@ impl StatedOriginal {
         {
             return report_difference("OrgnlCtrlSum", sum, money);
         }
-        let pairs = (self.identifiers.iter()).zip(payment.identifiers.iter().flatten());
+        let identifiers =
+            (payment.identifiers.iter()).filter(|it| !may_quote_recall || **it != [""; 3]);
+        let pairs = self.identifiers.iter().zip(identifiers.flatten());
         for (name, (stated, actual)) in IDENTIFIER_NAMES.into_iter().zip(pairs) {
             // A payment from CSV or JSON has a text id in place of identifiers.
             let is_match = stated.is_empty()

@@ -132,7 +132,7 @@ impl Submission {
             let instructions = file.read_instructions().map_err(&mut keep_error);
             let instructions = instructions.into_iter().flatten();
             let instructions = instructions.map_while(|item| item.map_err(&mut keep_error).ok());
-            find_refused_id(client, instructions, format, &options).await
+            find_refused_id(client, instructions, &builder, &options).await
         };
         let stop_cause = tokio::select! {
             biased;

@@ -92,6 +92,14 @@ impl BatchOptions {
         // A later row may register the bank that a number stands for.
         table.convert_rows(|row| {
             let bank = row.get_cell("bank").unwrap_or_default();
+            let find_id = |alias| directory.find_bank(alias).map(|it| it.id);
+            for (column, alias) in row.list_note_aliases() {
+                ensure!(
+                    find_id(alias).zip(find_id(bank)).is_none_or(|(first, second)| first == second),
+                    "column {column:?} names {alias:?}, which is another bank than {bank:?}; \
+                     correct the row, or pass --ignore-column {column:?}"
+                );
+            }
             match find_padded_alias(directory.banks(), bank) {
                 Some(other) => bail!(
                     "bank {bank:?} may be {:?}, another bank, after a spreadsheet dropped its zeros; \

@@ -8,6 +8,7 @@ use super::decode::rows::Row;
 use super::parse::amount::parse_amount;
 use super::table_header::{AMOUNT, CURRENCY, TableColumn, TableHeader, TableLayout};
 use super::validate::row_labels::{check_comment, is_total_label};
+use crate::import::agent_check::{AgentCheck, Party};
 use crate::import::error::{Problem, name_field};
 use crate::import::instruction::check_formula_wrapper;
 use crate::import::number::DecimalSeparator;
@@ -28,6 +29,7 @@ pub struct TableRow {
     /// From the name of the amount's column.
     amount_currency: Option<Currency>,
     cells: Vec<TableCell>,
+    note_checks: Vec<AgentCheck>,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,11 @@ impl TableRow {
     /// Returns the trimmed cell, or `None` if it is empty or the table has no such column.
     pub fn get_cell(&self, column: &str) -> Option<&str> {
         self.find_cell(column).map(|cell| cell.text.as_str())
+    }
+
+    /// Returns each text of the row's notes that could name a bank, after the name of its column.
+    pub fn list_note_aliases(&self) -> impl Iterator<Item = (&str, &str)> {
+        (self.note_checks.iter()).map(|check| (&*check.field, check.alias.as_str()))
     }
 
     /// Refuses an amount, and an identifier that a spreadsheet has altered, such as `1.23457E+11`.
@@ -175,11 +182,15 @@ pub(super) fn parse_row(
     if is_total_label(row.get_cell(0)) && row.get_cell(1).is_empty() {
         return Err(Problem::TotalsRow);
     }
-    let mut cells = Vec::new();
+    let (mut cells, mut note_checks) = (Vec::new(), Vec::new());
     for (index, text) in row.iter_cells().enumerate().filter(|it| !it.1.is_empty()) {
         let column = match header.columns.get(index) {
             Some((_, TableColumn::Read(column))) => column,
-            Some((_, TableColumn::Note | TableColumn::Ignored)) => continue,
+            Some((name, TableColumn::Note)) => {
+                note_checks.extend(AgentCheck::list_for_cell(name, &Party::Payer, text));
+                continue;
+            }
+            Some((_, TableColumn::Ignored)) => continue,
             Some((name, _)) if !name.is_empty() => {
                 let (name, expected) = (name.clone(), layout.columns);
                 return Err(Problem::UnexpectedColumn { name, expected });
@@ -205,5 +216,6 @@ pub(super) fn parse_row(
         decimal_separator: options.decimal_separator,
         amount_currency: header.amount_currency,
         cells,
+        note_checks,
     })
 }

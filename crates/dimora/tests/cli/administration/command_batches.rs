@@ -125,6 +125,11 @@ fn each_form_of_a_file_gives_the_same_actions() {
     }
     create("action,bank,currency,amount,reference\nfund,bank-1,EUR,1,250.50\n")
         .expect_error(2, "may have split");
+    for (column, text) in [("name", "bank-2"), ("note", "for DIMOZZ02")] {
+        let build = |text: &str| format!("action,bank,amount,{column}\nfund,bank-1,5 EUR,{text}\n");
+        create(&build(text)).expect_error(2, "which is another bank");
+        create(&build(&text.replace('2', "1"))).expect_code(0);
+    }
     create("action,bank\nsuspend-debits,bank-1\nresume-bank,bank-1\n")
         .expect_error(2, "would execute before");
     for content in [

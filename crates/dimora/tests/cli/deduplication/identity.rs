@@ -3,7 +3,7 @@
 use dimora_client::read_wall_clock;
 use dimora_gateway::guards::{IdSource, derive_id_guards};
 use dimora_gateway::import::derive_text_id;
-use dimora_types::{Amount, BankId, Currency, RepeatChecks, Transfer};
+use dimora_types::{Amount, BankId, Currency, RepeatChecks, Transfer, TransferResult};
 use serde_json::{Value, json};
 
 use crate::administration::commands::{execute_command, execute_with_consent};
@@ -229,17 +229,16 @@ fn every_input_keeps_its_first_outcome_after_every_change() {
     }
 }
 
-#[test]
-fn guards_that_release_0_3_wrote_for_a_branch_still_find_their_payments() {
-    let fixture = Fixture::start_cluster(4);
-    register_branch(&fixture);
-    // The first has one guard, and the others have two.
-    let ids = [
-        ("INV-000007", "inv 7"),
-        ("0042", "42"),
-        ("OKT-1", "2027-10-01"),
-    ];
-    let transfers = ids.iter().zip(1..).map(|((id, _), amount)| {
+/// Two spellings of each id. The first has one guard, and the others have two.
+const SPELLINGS: [(&str, &str); 3] = [
+    ("INV-000007", "inv 7"),
+    ("0042", "42"),
+    ("OKT-1", "2027-10-01"),
+];
+
+/// Pays the registered branch 1.00 EUR under the first of `ids`, 2.00 EUR under the second, and so on.
+fn send_as_release_0_3(fixture: &Fixture, ids: [&str; 3]) -> Vec<TransferResult> {
+    let transfers = ids.iter().zip(1..).map(|(id, amount)| {
         let (amount, now) = (Amount(100 * amount), read_wall_clock());
         let mut transfer = Transfer::new(derive_text_id(id), BankId(4), amount, Currency::EUR, now);
         transfer.repeat_checks = RepeatChecks {
@@ -250,16 +249,38 @@ fn guards_that_release_0_3_wrote_for_a_branch_still_find_their_payments() {
         transfer
     });
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = create_client(&fixture, read_key(&fixture));
-        client.send_transfers(transfers.collect()).await.unwrap();
-    });
+        let client = create_client(fixture, read_key(fixture));
+        let answer = client.send_transfers(transfers.collect()).await;
+        answer.unwrap().value
+    })
+}
+
+#[test]
+fn release_0_3_finds_the_guards_of_a_payment_to_a_branch() {
+    let fixture = Fixture::start_cluster(4);
+    register_branch(&fixture);
+    for ((id, _), amount) in SPELLINGS.into_iter().zip(1..) {
+        let command = format!("transfer send --id {id} --to Rome --amount {amount}");
+        fixture.run_as_bank(1, &command).expect_code(0);
+    }
+    for result in send_as_release_0_3(&fixture, SPELLINGS.map(|it| it.1)) {
+        assert!(result.status.is_conflict(), "{result:?}");
+    }
+    assert_eq!(fixture.get_balance(4), "6.00");
+}
+
+#[test]
+fn guards_that_release_0_3_wrote_for_a_branch_still_find_their_payments() {
+    let fixture = Fixture::start_cluster(4);
+    register_branch(&fixture);
+    send_as_release_0_3(&fixture, SPELLINGS.map(|it| it.0));
     let gateway = Gateway::start(&fixture, 1);
     let send = |id: &str, payee: &str, amount: u32, expected_status| {
         let body =
             json!({"id": id, "payee": payee, "amount": amount.to_string(), "currency": "EUR"});
         gateway.post_json("/v1/transfers", &body, expected_status)
     };
-    for ((id, other_spelling), amount) in ids.into_iter().zip(1..) {
+    for ((id, other_spelling), amount) in SPELLINGS.into_iter().zip(1..) {
         assert_eq!(send(id, PAYEE_BRANCH, amount, 200)["is_duplicate"], true);
         assert_eq!(
             send(other_spelling, "Rome", amount, 409)["reason"],

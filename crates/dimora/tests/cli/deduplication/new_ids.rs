@@ -36,6 +36,22 @@ fn id_that_a_spreadsheet_would_convert_is_refused_unless_it_is_a_repeat() {
 }
 
 #[test]
+fn rewrite_that_a_guard_recognises_is_a_conflict_and_no_new_id() {
+    let fixture = Fixture::start_cluster(4);
+    import_ids(&fixture, &["OKT-1"], "").expect_code(0);
+    fixture.write_file(
+        "rows.csv",
+        &build_file(&[("1/8/2027", 2), ("02.10.2027", 1)]),
+    );
+    (fixture.run_as_bank(1, "transfer import rows.csv"))
+        .expect_error(2, "row 3: a transfer with a similar id");
+    let report = import_ids(&fixture, &["01.10.2027"], "").expect_json(4);
+    assert_eq!(report["transfers"][0]["reason"], "similar_id");
+    assert_eq!(report["transfers"][0]["first_status"], "settled");
+    assert_eq!(fixture.get_balance(2), "1000001.00");
+}
+
+#[test]
 fn placeholder_is_refused_on_every_interface_unless_it_is_a_repeat() {
     let fixture = Fixture::start_cluster(4);
     let [payer, payee] = start_gateways(&fixture);

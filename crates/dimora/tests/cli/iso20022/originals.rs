@@ -107,6 +107,26 @@ fn every_stated_difference_refuses_every_kind_of_message() {
 }
 
 #[test]
+fn answers_may_quote_the_recall_of_a_payment_without_identifiers() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let body = json!({"id": format_id(1), "payee": "bank-2", "amount": "10", "currency": "EUR"});
+    payer.post_json("/v1/transfers", &body, 200);
+    let original = format!("<OrgnlEndToEndId>INV-1</OrgnlEndToEndId>{}", format_uetr(1));
+    assert_eq!(payer.send_transaction(&build_recall(&original)), "ACTC");
+    let original = original + &build_agent("InstdAgt", PAYER);
+    let other_amount = original.clone() + &quote_amount("EUR", "11");
+    for (message, expected) in [
+        (build_answer("S1", &original), "ACTC"),
+        (build_return("R1", &other_amount, "10"), "RJCT NOOR"),
+        (build_return("R2", &original, "10"), "ACSC"),
+        (build_status_request(&original), "PDNG NOOR"),
+    ] {
+        assert_eq!(payee.send_transaction(&message), expected, "{message}");
+    }
+}
+
+#[test]
 fn contradicting_statuses_decide_nothing_and_spare_the_other_transactions() {
     let fixture = Fixture::start_cluster(4);
     let [payer, payee] = start_gateways(&fixture);

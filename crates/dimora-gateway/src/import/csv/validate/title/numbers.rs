@@ -9,7 +9,7 @@ use super::total_labels::{
     LabelKind, classify_label, has_total_word, is_identifier_label, is_row_noun,
 };
 use crate::import::csv::decode::cell_forms::is_year;
-use crate::import::date_text::parse_date;
+use crate::import::date_text::{is_month_name, parse_date};
 
 /// Limits the cells of one number, as in `1,250,000.00`.
 pub const MAX_NUMBER_PART_COUNT: usize = 6;
@@ -99,7 +99,11 @@ impl TitleNumbers<'_> {
             return false;
         }
         if self.is_followed_by_word(index) {
-            return is_row_noun(&self.tokens[index + 1]);
+            // `Week 2 payments` and `Jan 10 payments` name a period.
+            let follows_name = !token.starts_field
+                && !token.is_bracketed()
+                && (is_identifier_label(phrase) || is_month_name(self.tokens[index - 1].text));
+            return is_row_noun(&self.tokens[index + 1]) && !follows_name;
         }
         // `Payment run,January,2019` has a year.
         (token.gap.contains([':', '=']) || (token.starts_field && !is_year(token.text)))

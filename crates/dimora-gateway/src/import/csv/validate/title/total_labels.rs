@@ -11,7 +11,7 @@ const COMMON_LABELS: &str = "total sum summe count records recordcount";
 /// A number after one of these identifies something. A missing word only refuses a file.
 const IDENTIFIER_WORDS: &str = "batch run file id ref reference code account bank branch member \
     customer client department centre center page sheet version revision sequence day week month \
-    quarter period year extension phone postcode zip lauf konto seite woche monat jahr periode";
+    quarter period year fy date time extension phone tel fax postcode zip lauf konto seite woche monat jahr periode";
 /// These identify only after another word, as in `Order no`.
 const NUMBER_WORDS: &str = "no nr number nummer";
 /// `Payments in batch` is a count.
@@ -48,7 +48,7 @@ pub fn classify_label(phrase: &[Token<'_>]) -> Option<LabelKind> {
 
 /// Returns true for a label such as `Batch` or `Order no`, whose number is no total.
 pub fn is_identifier_label(phrase: &[Token<'_>]) -> bool {
-    let mut words = phrase.iter().rev().map(|it| split_words(it.text).concat());
+    let mut words = phrase.iter().flat_map(|it| split_words(it.text)).rev();
     let (last, previous) = (words.next().unwrap_or_default(), words.next());
     let is_identifier = is_listed(IDENTIFIER_WORDS, &last)
         || (previous.is_some() && is_listed(NUMBER_WORDS, &last));
