@@ -10,6 +10,7 @@
 //! the block, it gets the result that release 0.3.0 gave it on this store, which the node may have signed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 
 use dimora_types::{
     Block, BlockHeader, Height, RuleVersion, TransferKey, TransferRecord, TransferStatus,
@@ -44,12 +45,17 @@ enum GuardView {
     AllHidden,
     /// No record for these keys, and the listed record for the others.
     Hidden(BTreeSet<TransferKey>),
+    /// The same for the keys from an index on, as from a store that has dropped the successors of the others.
+    HiddenFrom(Rc<[TransferKey]>, usize),
 }
 
 impl GuardView {
     fn build_variant(&self, mut guards: AmbiguousGuards) -> BlockVariant {
         if let Self::Hidden(keys) = self {
             guards.retain(|key, _| keys.contains(key));
+        }
+        if let Self::HiddenFrom(keys, index) = self {
+            keys[..*index].iter().for_each(|key| _ = guards.remove(key));
         }
         if !matches!(self, Self::Stored) {
             guards.values_mut().for_each(|record| *record = None);
@@ -96,6 +102,10 @@ impl Ledger {
             }
             // Each subset arises once, after the smaller ones.
             if let GuardView::Hidden(hidden_keys) = view {
+                if hidden_keys.is_empty() {
+                    let later_views = self.list_later_views(store, &keys);
+                    views.extend(later_views.map_err(ExecuteError::Store)?);
+                }
                 let greater_keys = keys.iter().filter(|key| Some(*key) > hidden_keys.last());
                 for key in greater_keys.take(MAX_TRIAL_COUNT - view_count) {
                     let subset = hidden_keys.iter().chain([key]).copied();
@@ -105,6 +115,25 @@ impl Ledger {
             }
         }
         Ok(None)
+    }
+
+    /// A store drops generations in their order, so it most likely hides the guards from some block on.
+    fn list_later_views<E>(
+        &self,
+        store: &mut dyn LedgerStore<Error = E>,
+        keys: &BTreeSet<TransferKey>,
+    ) -> Result<Vec<GuardView>, E> {
+        let mut dated_keys = Vec::new();
+        for key in keys {
+            let record = self.id_log.find_listed_record(store, key, None)?;
+            dated_keys.push((record.map(|record| record.height), *key));
+        }
+        dated_keys.sort();
+        let keys = Rc::from_iter(dated_keys.iter().map(|(_, key)| *key));
+        let indexes =
+            (1..keys.len()).filter(|index| dated_keys[index - 1].0 < dated_keys[*index].0);
+        let views = indexes.map(|index| GuardView::HiddenFrom(keys.clone(), index));
+        Ok(views.take(MAX_TRIAL_COUNT).collect())
     }
 
     /// Executes `block` without a change to `store`. Returns the keys of its ambiguous guards.

@@ -131,3 +131,62 @@ fn a_superseded_pending_guard_does_not_count_in_the_first_block_of_rule_version_
         TransferStatus::Settled
     );
 }
+
+/// The subsets of that many guards exceed the limit on trials.
+#[test]
+fn a_store_that_has_dropped_the_successors_of_an_earlier_group_has_its_variant() {
+    const GROUP_SIZE: u8 = 8;
+    let (mut fixture, generation_gap) = (Fixture::new(), ID_WINDOW / 4);
+    fixture.cluster.rule_version = RuleVersion::V4;
+    let build_payment = |fixture: &Fixture, round: u128, number: u8, value: u8| {
+        let mut transfer = fixture.build_transfer(100 * round + u128::from(number), 2, 1);
+        let guard = Guard::new(&format!("key {number}"), &value, GuardMode::OnSuccess);
+        transfer.repeat_checks.guards[0] = Some(guard);
+        transfer
+    };
+    let numbers = 0..2 * GROUP_SIZE;
+    let last_height = fixture.ledger.height() + u64::from(GROUP_SIZE);
+    for number in numbers.clone() {
+        let reservation = Transfer {
+            is_two_phase: true,
+            expires_at: Some(fixture.time.saturating_add(ID_WINDOW * 20)),
+            ..build_payment(&fixture, 1, number, 1)
+        };
+        fixture.send_transfer(1, &reservation);
+    }
+    fixture.run_for(generation_gap);
+    (numbers.clone()).for_each(|number| reject_reservation(&mut fixture, 100 + u128::from(number)));
+    let misdated = Transfer {
+        created_at: fixture.time.saturating_add(MAX_RECORDED_LEAD * 3),
+        ..fixture.build_transfer(3, 2, 1)
+    };
+    fixture.send_transfer(1, &misdated);
+    fixture.run_for(generation_gap);
+    for number in numbers.clone() {
+        let result = fixture.send_transfer(1, &build_payment(&fixture, 2, number, 2));
+        assert_eq!(result.status, TransferStatus::Settled);
+    }
+    fixture.run_for(ID_WINDOW * 4);
+    fixture.restart();
+    let payments = numbers.map(|number| build_payment(&fixture, 3, number, 3));
+    let request = (fixture.cluster).sign_request(
+        Submitter::Bank(BankId(1)),
+        &Operation::Transfers(payments.collect()),
+    );
+    let block =
+        (fixture.cluster).build_block(fixture.last_block.as_ref(), fixture.time, vec![request]);
+
+    let mut signing_store = fixture.store.clone();
+    (signing_store.records)
+        .retain(|key, records| key.payer == BankId(1) || records[0].record.height <= last_height);
+    let mut signer = fixture.ledger.clone();
+    let expected = signer.execute_block(&mut signing_store, &block).unwrap();
+    let results = extract_results(expected[0].clone());
+    assert_eq!(
+        results.iter().filter(|it| it.status.is_success()).count(),
+        GROUP_SIZE.into()
+    );
+    let chain = &mut NextHeader(signer.state_hash());
+    let variant = (fixture.ledger).find_variant(&mut fixture.store.clone(), &block, chain);
+    assert!(variant.unwrap().is_some());
+}

@@ -379,6 +379,29 @@ fn times_that_a_suspended_bank_has_sent_ahead_do_not_close_the_present_and_no_re
 }
 
 #[test]
+fn a_key_change_keeps_the_retention_that_created_in_future_has_promised() {
+    let mut fixture = Fixture::new();
+    let (transfer, _) = send_ahead_while_suspended(&mut fixture, &[ID_WINDOW * 5]).remove(0);
+    let bank = BankId(1);
+    let [public_key, other_key] =
+        [bank, BankId(99)].map(|it| derive_test_key(Submitter::Bank(it)).public_key());
+    (fixture.execute_action(AdminAction::AddBankKey {
+        bank,
+        public_key: other_key,
+    }))
+    .unwrap();
+    (fixture.execute_action(AdminAction::SetBankKey { bank, public_key })).unwrap();
+    fixture.advance_time(SECOND);
+    let corrected = Transfer {
+        created_at: fixture.time,
+        ..transfer.clone()
+    };
+    assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
+    fixture.run_for(transfer.created_at.duration_since(fixture.time));
+    assert!(fixture.send_transfer(1, &transfer).is_duplicate);
+}
+
+#[test]
 #[should_panic(expected = "the bank is blocked")]
 fn times_that_a_bank_has_sent_days_ahead_do_not_block_it_when_they_arrive() {
     let mut fixture = Fixture::new();
