@@ -369,22 +369,39 @@ fn format_restore(report: &RestoreReport, target: &Path) -> Result<String> {
 
 fn format_divergence(divergence: &Divergence) -> Result<String> {
     let mut text = format!(
-        "\nThe previous directory has executed block {} with another result. Keep it.",
+        "\nThe previous directory {} executed block {} with another result. Keep it.",
+        if divergence.void_results.is_empty() {
+            "may have"
+        } else {
+            "has"
+        },
         divergence.height
     );
-    if !divergence.void_results.is_empty() {
-        text.push_str(" Tell each payer below that a receipt with the previous result is void.");
-    }
-    for result in &divergence.void_results {
-        write!(
-            text,
-            "\n  block {}, bank {}, transfer {}: {} in the previous directory, and {} in the ledger",
-            result.height,
-            result.payer,
-            result.id,
-            result.signed_result,
-            result.ledger_result.unwrap_or("no record")
-        )?;
+    for (results, advice) in [
+        (
+            &divergence.void_results,
+            "Tell each payer below that a receipt with the previous result is void.",
+        ),
+        (
+            &divergence.uncompared_results,
+            "The results below could not be compared, and most are valid. Each payer must check its statement at that block before it pays again.",
+        ),
+    ] {
+        if !results.is_empty() {
+            write!(text, "\n{advice}")?;
+        }
+        for result in results {
+            write!(
+                text,
+                "\n  block {}, bank {}, transfer {}: {} in the previous directory",
+                result.height, result.payer, result.id, result.signed_result,
+            )?;
+            text.extend(
+                result
+                    .ledger_result
+                    .map(|it| format!(", and {it} in the ledger")),
+            );
+        }
     }
     if !divergence.is_complete {
         text.push_str(
