@@ -9,6 +9,7 @@ use dimora_types::{
 };
 
 use crate::error::{Result, ResumeError};
+use crate::lost_commands::may_be_reused;
 use crate::plan_options::PlanOptions;
 use crate::pool::Pool;
 use crate::refusal::Refusal;
@@ -75,7 +76,9 @@ pub(crate) fn check_commands(base: &Ledger, cluster: &ClusterFile, era: &Era) ->
         let sequence = command.sequence;
         // The start of an era executes a command even if the base has rejected it as too early.
         let rejection = (base.find_command_result(sequence)).filter(|(digest, _)| {
-            *digest == command.compute_digest() && sequence > cluster.chain().last_sequence()
+            *digest == command.compute_digest()
+                && sequence > cluster.chain().last_sequence()
+                && !may_be_reused(base, cluster, sequence)
         });
         let results = rejection
             .into_iter()

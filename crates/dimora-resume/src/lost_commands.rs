@@ -90,7 +90,10 @@ impl<'a> LostCommands<'a> {
     fn add_command(&mut self, command: &SignedCommand) -> std::result::Result<(), Refusal> {
         let (sequence, digest) = (command.sequence, command.compute_digest());
         let listed = self.commands.get(&sequence);
-        match (listed, self.ledger.find_command_result(sequence)) {
+        let stored = self.ledger.find_command_result(sequence);
+        let is_reused = may_be_reused(self.ledger, self.cluster, sequence)
+            && self.check_unlisted_command(command).is_ok();
+        match (listed, stored.filter(|_| !is_reused)) {
             (Some(listed), _) if listed.compute_digest() != digest => {
                 return Err(Refusal::ConflictingCommand(sequence));
             }
@@ -199,7 +202,12 @@ impl<'a> LostCommands<'a> {
     pub fn list_incomplete_sequences(&self) -> impl Iterator<Item = u64> {
         (self.ledger.get_next_sequence()..=self.get_last_sequence()).filter(|sequence| {
             let command = self.commands.get(sequence);
-            self.is_unused(*sequence) || command.is_some_and(|it| it.action.is_redacted())
+            match command {
+                Some(command) => command.action.is_redacted(),
+                None => {
+                    self.is_unused(*sequence) || may_be_reused(self.ledger, self.cluster, *sequence)
+                }
+            }
         })
     }
 
@@ -220,6 +228,13 @@ impl<'a> LostCommands<'a> {
             .chain(missing.map(Refusal::MissingCommands))
             .collect()
     }
+}
+
+/// Returns true if an era that `base` lacks has started before number `sequence`. Under rule version 4 that
+/// freed a number which `base` has rejected as too early, and nothing shows the rules of a lost era.
+pub(crate) fn may_be_reused(base: &Ledger, cluster: &ClusterFile, sequence: u64) -> bool {
+    let lost_sequences = base.get_next_sequence()..sequence;
+    (cluster.committee().eras().iter()).any(|era| lost_sequences.contains(&era.sequence))
 }
 
 /// An era that a later one has lost decides nothing any more: the later record holds what stayed of it.

@@ -61,7 +61,7 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
     let (ledger, proposal) = (store.executor.ledger(), pool.find_proposal(base_tip));
     let mut lost = LostCommands::new(ledger, cluster, options)?;
     let has_lost_commands =
-        (options.commands.iter()).any(|it| ledger.find_command_result(it.sequence).is_none());
+        (options.commands.iter()).any(|it| it.sequence >= ledger.get_next_sequence());
     let mut refusals = lost.add_supplied_commands();
     let mut commands = list_unpublished_changes(&store, pool, options);
     commands.extend(lost.commands.values().cloned());

@@ -131,6 +131,35 @@ fn early_command_stays_rejected_and_keeps_its_number() {
     send_transfer(&cluster, 1);
 }
 
+/// The second file of number 2 stands for a command that has executed in an era of rule version 4.
+#[test]
+fn early_number_may_have_been_used_again_in_a_lost_era() {
+    let cluster = Fixture::start_cluster(4);
+    submit_early_command(&cluster, 2, "suspend-bank --bank bank-1").expect_code(1);
+    create_backup(&cluster);
+    remove_directories(&cluster, &DATA_DIRECTORIES);
+    resume_from_backup(&cluster, "--last-command 0");
+    remove_directories(&cluster, &DATA_DIRECTORIES);
+    let create = format!("admin create {CLUSTER} --sequence 2 -o reused.json fund --bank bank-2");
+    let mut create = cluster.build_command(&create);
+    assert!(
+        create
+            .args(["--amount", "3.00 EUR"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    for operator in [1, 2] {
+        run_as_operator(&cluster, operator, "sign reused.json").expect_code(0);
+    }
+    run_plan(&cluster, "backup --last-command 2").expect_error(2, "commands 2 are missing");
+    run_plan(&cluster, "backup --last-command 2 --command early-2.json")
+        .expect_error(2, "command 2 was rejected");
+    resume_from_backup(&cluster, "--last-command 2 --command reused.json");
+    assert_eq!(cluster.get_balance(2), "1000003.00");
+}
+
 #[test]
 fn command_that_an_era_has_rolled_back_never_executes() {
     let cluster = Fixture::start_cluster(4);
