@@ -382,23 +382,22 @@ fn times_that_a_suspended_bank_has_sent_ahead_do_not_close_the_present_and_no_re
 fn a_key_change_keeps_the_retention_that_created_in_future_has_promised() {
     let mut fixture = Fixture::new();
     let (transfer, _) = send_ahead_while_suspended(&mut fixture, &[ID_WINDOW * 5]).remove(0);
-    let bank = BankId(1);
-    let [public_key, other_key] =
-        [bank, BankId(99)].map(|it| derive_test_key(Submitter::Bank(it)).public_key());
-    (fixture.execute_action(AdminAction::AddBankKey {
-        bank,
-        public_key: other_key,
-    }))
-    .unwrap();
+    let (bank, key) = (BankId(1), derive_test_key(Submitter::Bank(BankId(99))));
+    let public_key = key.public_key();
     (fixture.execute_action(AdminAction::SetBankKey { bank, public_key })).unwrap();
-    fixture.advance_time(SECOND);
-    let corrected = Transfer {
-        created_at: fixture.time,
-        ..transfer.clone()
+    let send_under_new_key = |fixture: &mut Fixture, created_at| {
+        let operation = Operation::Transfers(vec![Transfer {
+            created_at,
+            ..transfer.clone()
+        }]);
+        let cluster_id = fixture.cluster.file.cluster_id();
+        let request = SignedRequest::sign(cluster_id, Submitter::Bank(bank), &key, &operation);
+        extract_results(fixture.execute_request(request.unwrap().into()))[0]
     };
-    assert_eq!(fixture.send_transfer(1, &corrected).status, Settled);
-    fixture.run_for(transfer.created_at.duration_since(fixture.time));
-    assert!(fixture.send_transfer(1, &transfer).is_duplicate);
+    let now = fixture.time;
+    assert_eq!(send_under_new_key(&mut fixture, now).status, Settled);
+    fixture.run_for(transfer.created_at.duration_since(now));
+    assert!(send_under_new_key(&mut fixture, transfer.created_at).is_duplicate);
 }
 
 #[test]
