@@ -47,6 +47,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Every way in which a correct node stands aside](watchdog-vetoes.md)
 - [The watchdog's figures of earlier commits](watchdog-figures-of-earlier-commits.md)
 - [Gaps in the cooldown, and the starved primary](watchdog-cooldown-gaps.md)
+- [A late primary must not lower the load](lag-and-throughput.md)
 
 ## Signatures
 
@@ -75,6 +76,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [The cost of a request on one host](request-cost.md)
 - [The backlog of an overload stays in the client](send-window.md)
 - [The longest waits come from queues that are not fair](overload-onset.md)
+- [One window of bytes for each direction of a client's link](byte-windows.md)
 
 ## Links
 
@@ -100,6 +102,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [A cursor identifies the history that it counts](cursor-history.md)
 - [Statements from a cold log](cold-statements.md)
 - [The ledger in detail](ledger-in-detail.md)
+- [The ledger decides which records exist](listed-records.md)
 
 ## Storage
 
@@ -123,6 +126,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Storage in detail](storage-in-detail.md)
 - [Old ids are read before they are ordered](old-id-prefetch.md)
 - [Account entries and evidence from the peers](history-from-peers.md)
+- [One value for the history that a copy holds](coverage.md)
 
 ## Payments and files
 
@@ -142,6 +146,10 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Signing through PKCS #11](pkcs11-signer.md)
 - [Rotating a bank's key without a failed payment](bank-key-overlap.md)
 - [The speed of an import of undated text ids](import-speed.md)
+- [A payment's identity derives from facts that cannot change](payment-identity.md)
+- [All that a message states about its original is compared](stated-originals.md)
+- [The settlement date is the business day of the block](business-days.md)
+- [Wrong answers whose input has two meanings](same-bytes.md)
 
 ## Operation
 
