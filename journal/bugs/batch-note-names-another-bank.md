@@ -6,6 +6,7 @@
 
 **Cause.** Tables had come to ignore the notes that a payment file ignores, without comparing them with the members.
 
-**Fix.** A note of a batch that names another member than its row refuses the file.
+**Fix.** A note of a batch that names another member than its row refuses the file. `banks.csv` and `nodes.csv` ignore only a column that is named as a
+note, since one such as `customer number` may hold the member ids. Their titles may again name a test or a later date.
 
 **Tests.** `each_form_of_a_file_gives_the_same_actions`.

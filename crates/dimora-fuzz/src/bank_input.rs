@@ -110,6 +110,7 @@ fn check_table(input: &[u8]) -> bool {
         bank_column: "name",
         amount_columns: &["amount", "balances"],
         text_columns: &[],
+        is_founding: false,
     };
     is_ok(
         read_table(input, &layout, &ImportOptions::default(), |cell| {

@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use dimora_client::{Client, ClientError, StatementReader};
-use dimora_types::{AccountEntry, BankId, Currency, Direction, Height, TransferKey};
-use futures::FutureExt as _;
-use futures::future::BoxFuture;
+use dimora_types::{
+    AccountEntry, BankId, Currency, Direction, EntryKind, Height, MAX_PAGE_ENTRY_COUNT, TransferKey,
+};
+use futures::future::try_join_all;
 
-const PAGE_ENTRY_COUNT: u64 = 256;
+const MIN_PAGE_ENTRY_COUNT: usize = 256;
+const MAX_CONCURRENT_PAGE_COUNT: usize = 8;
+/// Each round reads about as many entries of an account as there are reservations to find.
+const MAX_RECENT_ROUND_COUNT: u64 = 8;
 
 /// The transfers to find, by the block in which each has an entry.
 pub type EntryTargets = BTreeMap<Height, HashSet<TransferKey>>;
@@ -30,73 +34,122 @@ pub fn get_transfer_key(entry: &AccountEntry, owner: BankId) -> Option<TransferK
 pub async fn find_entries(
     client: &Client,
     currency: Currency,
-    targets: EntryTargets,
+    mut targets: EntryTargets,
 ) -> Result<Vec<AccountEntry>, ClientError> {
     let statement = client.open_statement(currency).await?;
-    let entry_count = statement.account().entry_count;
-    let mut search = Search {
-        statement,
-        owner: client.bank()?,
-        entry_count,
-        targets,
-        entries: Vec::new(),
-    };
-    search.search_range(0..entry_count, 0..Height::MAX).await?;
-    Ok(search.entries)
-}
-
-struct Search {
-    statement: StatementReader,
-    owner: BankId,
-    entry_count: u64,
-    /// Those that have not been found.
-    targets: EntryTargets,
-    entries: Vec<AccountEntry>,
-}
-
-impl Search {
-    /// The entries at `indexes` have their heights in `heights`. It reads one page, and then each
-    /// side of it that may hold a target.
-    fn search_range(
-        &mut self,
-        indexes: Range<u64>,
-        heights: Range<Height>,
-    ) -> BoxFuture<'_, Result<(), ClientError>> {
-        async move {
-            if indexes.is_empty() || self.targets.range(heights.clone()).next().is_none() {
-                return Ok(());
-            }
-            // Most messages concern recent payments, so a page is at most twice as old as the last.
-            let later_count = self.entry_count - indexes.end;
-            let end = indexes.end - later_count.min((indexes.end - indexes.start) / 2);
-            let start = end.saturating_sub(PAGE_ENTRY_COUNT).max(indexes.start);
-            self.statement.seek_after_current_entry(start)?;
-            let page = match self.statement.read_page((end - start) as usize).await {
-                Ok(page) => page.entries,
-                // Pruning takes the oldest entries, and may end inside the page.
-                Err(error) if error.is_pruned() => {
-                    let middle = start.midpoint(end + 1);
-                    return self.search_range(middle..indexes.end, heights).await;
+    let owner = client.bank()?;
+    let target_count: usize = targets.values().map(HashSet::len).sum();
+    let page_length = target_count.clamp(MIN_PAGE_ENTRY_COUNT, MAX_PAGE_ENTRY_COUNT) as u64;
+    let mut entries = Vec::new();
+    let mut spans = vec![Span {
+        indexes: 0..statement.account().entry_count,
+        heights: 0..Height::MAX,
+    }];
+    loop {
+        spans.retain(|it| {
+            !it.indexes.is_empty() && targets.range(it.heights.clone()).next().is_some()
+        });
+        if spans.is_empty() {
+            return Ok(entries);
+        }
+        // The latest spans come last.
+        let round = spans.split_off(spans.len().saturating_sub(MAX_CONCURRENT_PAGE_COUNT));
+        let reads = (round.into_iter()).map(|it| split_span(statement.clone(), it, page_length));
+        for (page, parts) in try_join_all(reads).await? {
+            spans.extend(parts);
+            for entry in page {
+                if let Some(keys) = targets.get_mut(&entry.height)
+                    && get_transfer_key(&entry, owner).is_some_and(|key| keys.remove(&key))
+                {
+                    if keys.is_empty() {
+                        targets.remove(&entry.height);
+                    }
+                    entries.push(entry);
                 }
-                Err(error) => return Err(error),
-            };
-            let first_height = page.first().map_or(heights.start, |entry| entry.height);
-            let last_height = page.last().map_or(first_height, |entry| entry.height);
-            page.into_iter().for_each(|entry| self.add_entry(entry));
-            (self.search_range(end..indexes.end, last_height..heights.end)).await?;
-            (self.search_range(indexes.start..start, heights.start..first_height + 1)).await
-        }
-        .boxed()
-    }
-
-    fn add_entry(&mut self, entry: AccountEntry) {
-        if let Some(keys) = self.targets.get_mut(&entry.height)
-            && get_transfer_key(&entry, self.owner).is_some_and(|key| keys.remove(&key))
-        {
-            if keys.is_empty() {
-                self.targets.remove(&entry.height);
             }
-            self.entries.push(entry);
         }
+    }
+}
+
+/// The entries at `indexes` have their heights in `heights`.
+struct Span {
+    indexes: Range<u64>,
+    heights: Range<Height>,
+}
+
+/// Returns one page of `span`, and the parts of `span` that remain.
+async fn split_span(
+    mut statement: StatementReader,
+    Span { indexes, heights }: Span,
+    page_length: u64,
+) -> Result<(Vec<AccountEntry>, Vec<Span>), ClientError> {
+    // Most messages concern recent payments, so a page is at most twice as old as the last.
+    let later_count = statement.account().entry_count - indexes.end;
+    let end = indexes.end - later_count.min((indexes.end - indexes.start) / 2);
+    let start = end.saturating_sub(page_length).max(indexes.start);
+    statement.seek_after_current_entry(start)?;
+    let page = match statement.read_page((end - start) as usize).await {
+        Ok(page) => page.entries,
+        // Pruning takes the oldest entries, and may end inside the page.
+        Err(error) if error.is_pruned() => {
+            let indexes = start.midpoint(end + 1)..indexes.end;
+            return Ok((Vec::new(), vec![Span { indexes, heights }]));
+        }
+        Err(error) => return Err(error),
+    };
+    let first_height = page.first().map_or(heights.start, |entry| entry.height);
+    let last_height = page.last().map_or(first_height, |entry| entry.height);
+    let parts = [
+        (indexes.start..start, heights.start..first_height + 1),
+        (end..indexes.end, last_height..heights.end),
+    ];
+    let parts = parts.map(|(indexes, heights)| Span { indexes, heights });
+    Ok((page, parts.into()))
+}
+
+/// Returns those incoming reservations of `keys` that are among the last entries of the bank's accounts.
+/// It reads no record, so its round trips do not grow with the number of `keys`.
+pub async fn find_recent_reservations(
+    client: &Client,
+    keys: &HashSet<TransferKey>,
+) -> Result<Vec<AccountEntry>, ClientError> {
+    let (owner, accounts) = (client.bank()?, client.get_accounts().await?.value);
+    let statements =
+        try_join_all(accounts.iter().map(|it| client.open_statement(it.currency))).await?;
+    let page_count = keys.len().div_ceil(MAX_PAGE_ENTRY_COUNT) as u64;
+    let mut entries = Vec::new();
+    for round in 0..MAX_RECENT_ROUND_COUNT {
+        let mut reads = Vec::new();
+        for statement in &statements {
+            let indexes = round * page_count..(round + 1) * page_count;
+            reads.extend(indexes.map(|index| read_page_from_end(statement.clone(), index)));
+        }
+        let pages = try_join_all(reads).await?;
+        entries.extend(pages.into_iter().flatten().filter(|entry| {
+            (entry.kind, entry.direction) == (EntryKind::Reservation, Direction::Credit)
+                && get_transfer_key(entry, owner).is_some_and(|key| keys.contains(&key))
+        }));
+        if entries.len() >= keys.len() {
+            break;
+        }
+    }
+    Ok(entries)
+}
+
+/// The last page has the `index` 0. A page that is pruned, or before the first entry, is empty.
+async fn read_page_from_end(
+    mut statement: StatementReader,
+    index: u64,
+) -> Result<Vec<AccountEntry>, ClientError> {
+    let page_length = MAX_PAGE_ENTRY_COUNT as u64;
+    let end = (statement.account().entry_count).saturating_sub(index * page_length);
+    let start = end.saturating_sub(page_length);
+    if start == end {
+        return Ok(Vec::new());
+    }
+    statement.seek_after_current_entry(start)?;
+    match statement.read_page((end - start) as usize).await {
+        Err(error) if error.is_pruned() => Ok(Vec::new()),
+        result => Ok(result?.entries),
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: a transaction that describes another payment than it names, or that contradicts itself or
 //! another one, has no effect and gets no payment's status. The others of its message proceed.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Currency, Decision, Height, Money, TransferKey};
@@ -15,7 +15,7 @@ use super::stated_original::{OriginalPayment, report_difference};
 use super::transaction::{Exception, ExceptionAction, ExceptionKind};
 use crate::banks::BankResolver;
 use crate::delivered::{DeliveredPayments, Delivery};
-use crate::entry_search::{EntryTargets, find_entries, get_transfer_key};
+use crate::entry_search::{EntryTargets, find_entries, find_recent_reservations, get_transfer_key};
 use crate::report::NO_PAYEE;
 use crate::resolved_entry::resolve_entries;
 use crate::time::MAX_CLOCK_LEAD;
@@ -170,6 +170,7 @@ pub async fn check_exceptions(
     items: &mut [&mut CheckedException],
 ) -> Result<(), ClientError> {
     let client = banks.client();
+    load_reservations(banks, delivered, items).await?;
     let reads = items
         .iter_mut()
         .map(|it| it.check_record(client, delivered));
@@ -178,6 +179,32 @@ pub async fn check_exceptions(
     let reads = items.iter_mut().map(|it| it.adopt_earlier_copy(client));
     run_reads(reads.collect()).await?;
     refuse_opposite_decisions(items, client.bank()?);
+    Ok(())
+}
+
+/// Adds the payments of many decisions to `delivered`. They would expire during a read of each record.
+async fn load_reservations(
+    banks: &BankResolver,
+    delivered: &DeliveredPayments,
+    items: &[&mut CheckedException],
+) -> Result<(), ClientError> {
+    let client = banks.client();
+    let (own_bank, cluster) = (client.bank()?, client.cluster());
+    let keys: HashSet<_> = (items.iter())
+        .filter(|it| matches!(it.exception.action, ExceptionAction::Resolve(_)))
+        .filter(|it| it.exception.stated.describes_payment())
+        .map(|it| it.get_original_key(own_bank))
+        .filter(|key| delivered.list_deliveries(*key, &cluster).is_empty())
+        .collect();
+    if keys.len() <= MAX_CONCURRENT_READ_COUNT {
+        return Ok(());
+    }
+    let mut entries = find_recent_reservations(client, &keys).await?;
+    let window_start = read_wall_clock().saturating_sub(cluster.id_window());
+    entries.retain(|entry| entry.time > window_start);
+    for resolved in resolve_entries(banks, entries, std::convert::identity).await? {
+        delivered.record_entry(&resolved, &cluster);
+    }
     Ok(())
 }
 

@@ -31,6 +31,7 @@ const LAYOUT: TableLayout = TableLayout {
     bank_column: "bank",
     amount_columns: &["amount"],
     text_columns: &["reference"],
+    is_founding: false,
 };
 
 /// Each action with the columns that it takes. Every row may have a currency, since that alone

@@ -21,6 +21,7 @@ const NODE_LAYOUT: TableLayout = TableLayout {
     bank_column: "",
     amount_columns: &[],
     text_columns: &["region"],
+    is_founding: true,
 };
 const BANK_LAYOUT: TableLayout = TableLayout {
     columns: &[
@@ -34,6 +35,7 @@ const BANK_LAYOUT: TableLayout = TableLayout {
     bank_column: "name",
     amount_columns: &["balances", "credit_limits"],
     text_columns: &[],
+    is_founding: true,
 };
 
 pub const INIT_EXAMPLE: &str = "\

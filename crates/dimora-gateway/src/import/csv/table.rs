@@ -47,7 +47,7 @@ pub fn read_table(
         layout,
         options,
         is_key: &is_key,
-        titles: Titles::default(),
+        titles: Titles::for_table(layout.is_founding),
         truncation: TruncationDetector::new(options.decimal_separator),
         separators: SeparatorChecker::new(options.decimal_separator),
         rounding: RoundingDetector::default(),

@@ -7,6 +7,7 @@ use super::decode::rows::Row;
 use super::parse::columns::{
     ColumnKind, classify_column, find_amount_currency, find_reference_rank,
 };
+use super::validate::stop_phrases::is_note;
 use crate::import::agent_check::AliasKind;
 use crate::import::error::Problem;
 use crate::import::options::ImportOptions;
@@ -26,6 +27,9 @@ pub struct TableLayout {
     pub amount_columns: &'static [&'static str],
     /// The columns whose text changes no amount, bank or address if it is cut.
     pub text_columns: &'static [&'static str],
+    /// True for a list of a new cluster's members. Its title may name a test or a later date, and a
+    /// column such as `customer number` may be meant as a member's identifier.
+    pub is_founding: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +70,9 @@ impl TableHeader {
                 (Some(CURRENCY), _) => TableColumn::Read(CURRENCY),
                 _ if options.is_ignored(name) => TableColumn::Ignored,
                 (Some(column), _) => TableColumn::Read(column),
-                (None, ColumnKind::Harmless) => TableColumn::Note,
+                (None, ColumnKind::Harmless) if !layout.is_founding || is_note(name) => {
+                    TableColumn::Note
+                }
                 (None, ColumnKind::Ignored) => TableColumn::Ignored,
                 (None, _) => TableColumn::Unknown,
             }

@@ -23,6 +23,7 @@ fn read_rows(input: &str) -> Result<Vec<TableRow>, ImportError> {
         bank_column: "name",
         amount_columns: &["balances", "credit_limits"],
         text_columns: &[],
+        is_founding: true,
     };
     Ok(read_table(input.as_bytes(), &layout, &ImportOptions::default(), is_key)?.rows)
 }
@@ -148,12 +149,22 @@ fn row_with_one_reading_is_accepted() {
 fn founding_table_is_compared_with_its_titles_and_its_end() {
     let rows =
         "name,public_key,balances,member_id\nN,k1,900.00 EUR;5.00 USD,101\nS,k2,100.00 EUR,102";
-    read_banks(&format!("Total: 1000.00 EUR\n{rows}\n")).unwrap();
+    for title in [
+        "Total: 1000.00 EUR",
+        "Test network",
+        "Go-live: 1 March 2999",
+    ] {
+        read_banks(&format!("{title}\n{rows}\n")).expect(title);
+    }
     for (input, cause) in [
         (format!("Total: 1500.00 EUR\n{rows}\n"), "states a total"),
         (format!("Count: 3\n{rows}\n"), "states a total"),
         (format!("Currency: GBP\n{rows}\n"), "another currency"),
         (rows.to_owned(), "may be truncated"),
+        (
+            rows.replace("member_id", "customer number"),
+            "is not one of",
+        ),
         (
             format!("{rows}\n")
                 .replace('N', "\"")
@@ -187,6 +198,7 @@ fn read_fundings(input: &str, is_payment_file: bool) -> Option<Vec<String>> {
         bank_column: "bank",
         amount_columns: &["amount"],
         text_columns: &["reference"],
+        is_founding: false,
     };
     let table = read_table(input.as_bytes(), &layout, &ImportOptions::default(), |it| {
         it == "fund"

@@ -27,6 +27,40 @@ fn branches_of_one_message_take_one_lookup() {
 }
 
 #[test]
+fn decisions_of_one_message_are_compared_without_a_read_of_each() {
+    const COUNT: u32 = 4096;
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let read_height = |number| {
+        let report = payer.get_json(&format!("/v1/transfers/{}", format_id(number)), 200);
+        report["height"].as_u64().unwrap()
+    };
+    let payments = (1..=COUNT).map(|number| build_payment(number, PAYEE, INSTANT));
+    payer.post_message("", &build_pacs008(&String::from_iter(payments)), 200);
+    let marker = build_pacs008(&build_payment(COUNT + 1, PAYEE, ""));
+    assert_eq!(payer.send_transaction(&marker), "ACSC");
+    // The last one describes another payment.
+    let decisions = (1..=COUNT).map(|number| {
+        format!(
+            "<TxInfAndSts><OrgnlEndToEndId>E{}</OrgnlEndToEndId>{}<TxSts>ACCP</TxSts>{}</TxInfAndSts>",
+            number.min(COUNT - 1),
+            format_uetr(number),
+            build_agent("InstdAgt", PAYER)
+        )
+    });
+    let message = build_pacs(
+        "pacs.002.001.10",
+        "FIToFIPmtStsRpt",
+        &String::from_iter(decisions),
+    );
+    let mut statuses = payee.post_message("", &message, 200).list_statuses();
+    assert_eq!(statuses.pop().unwrap(), "PDNG NOOR");
+    assert_eq!(statuses, ["ACSC"; COUNT as usize - 1]);
+    // 256 reads at a time took a block each.
+    assert!(read_height(1) - read_height(COUNT + 1) < u64::from(COUNT / 256));
+}
+
+#[test]
 fn message_after_the_receipt_of_a_registration_pays_the_branch() {
     let fixture = Fixture::start_cluster(4);
     let [payer, _payee] = start_gateways(&fixture);

@@ -42,9 +42,18 @@ const MIN_TITLE_YEAR: i16 = 2020;
 pub struct Titles {
     values: TitleValues,
     totals: ControlTotals,
+    /// True if the rows describe a new cluster, so that no stop phrase or date contradicts them.
+    is_founding: bool,
 }
 
 impl Titles {
+    pub fn for_table(is_founding: bool) -> Self {
+        Self {
+            is_founding,
+            ..Self::default()
+        }
+    }
+
     /// Takes a title of a payment file.
     pub fn add_title(
         &mut self,
@@ -110,7 +119,7 @@ impl Titles {
             self.totals.add_stated_total(row.number, total);
         }
         let is_instruction = |cell: &&str| {
-            has_stop_phrase(cell)
+            (!self.is_founding && has_stop_phrase(cell))
                 || options
                     .currency
                     .is_some_and(|it| has_other_currency(cell, it))
@@ -123,7 +132,7 @@ impl Titles {
         if ignored_name.is_none_or(is_column) {
             check_scale(row, delimiter)?;
             let title = join_cells(row, delimiter);
-            if has_future_date(&title, now) {
+            if !self.is_founding && has_future_date(&title, now) {
                 return Err(Problem::FutureDateInTitle(title));
             }
         }
