@@ -11,6 +11,7 @@ had been measured only on loopback.
 **Fix.** For more than 256 decisions, the gateway reads the last entries of its accounts in concurrent pages, and no record. The search of other originals reads
 eight pages at a time, of up to 1,000 entries.
 
-**Cost.** COSTTEXT
+**Cost.** In one run of a development build at 80 ms, the 8,192 decisions took 4.0 s and the returns 11.5 s. A release build of 486e590, which compares nothing,
+took 0.6 and 0.8 s. Returns still read each record.
 
 **Tests.** `decisions_of_one_message_are_compared_without_a_read_of_each`.

@@ -7,5 +7,6 @@
 **Cause.** A delivered `MsgId` names the incoming payment, whoever the request addresses.
 
 **Fix.** A new payment under a delivered `MsgId` is refused, and the address of a pacs.028 is compared with the payment's banks.
+A request without an address gets `PDNG` if the bank has had such a payment refused, which costs it one more ordered read.
 
 **Tests.** `status_of_a_forwarded_or_invalid_payment_is_its_own`.

@@ -389,6 +389,11 @@ pub enum Problem {
     UnknownOriginal,
     #[error("the payment has left the id window, so a later one may have its id")]
     ExpiredOriginal,
+    #[error(
+        "OrgnlMsgId names an incoming payment, and a forwarded one that was rejected for that MsgId; \
+         to ask for the incoming one, name its payer in InstdAgt"
+    )]
+    ForwardedOriginal,
     #[error("{0} contradicts {1}")]
     Contradiction(String, String),
     #[error(

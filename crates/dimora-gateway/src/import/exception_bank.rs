@@ -32,7 +32,8 @@ pub async fn read_own_outcome(
     read_outcome(client, TransferKey { payer, id }).await
 }
 
-/// Returns the payee of a recall's original, and otherwise the original's payer.
+/// Returns the payee of a recall's original, and otherwise the original's payer. It clears the
+/// `receivers` of a message with a delivered `MsgId` if none is a member.
 pub async fn find_exception_bank(
     banks: &BankResolver,
     exception: &mut Exception,
@@ -53,6 +54,7 @@ pub async fn find_exception_bank(
     }
     // A scheme addresses such messages to its clearing system, which is no member.
     let mut expected = delivered_payer.map(|payer| ("original's payer", payer));
+    let mut names_member = false;
     for Receiver { field, alias } in &exception.receivers {
         let fail_lookup = |source| SubmissionError::Lookup {
             alias: alias.clone(),
@@ -83,8 +85,12 @@ pub async fn find_exception_bank(
                     expected: format!("bank {expected}"),
                 }))?
             }
+            (Some(_), _) => names_member = true,
             _ => {}
         }
+    }
+    if delivered_payer.is_some() && !names_member {
+        exception.receivers.clear();
     }
     let bank = expected.map(|(_, bank)| bank).ok_or(Problem::Missing);
     Ok(name_field("InstdAgt or Assgne", bank).map_err(refuse)?)

@@ -85,6 +85,9 @@ impl CheckedException {
         if self.problem.is_none() {
             self.problem = self.exception.stated.check_key(key).err();
         }
+        if self.problem.is_none() && self.may_mean_forwarded_payment(client).await? {
+            self.problem = Some(Problem::ForwardedOriginal);
+        }
         if self.problem.is_some()
             || (key.payer != own_bank && self.check_deliveries(client, delivered, key))
         {
@@ -117,6 +120,26 @@ impl CheckedException {
             self.entry_height = Some(record.height);
         }
         Ok(())
+    }
+
+    /// Returns true for a status request without an address whose delivered `MsgId` this bank has also
+    /// used for a payment, which was therefore invalid.
+    async fn may_mean_forwarded_payment(&self, client: &Client) -> Result<bool, ClientError> {
+        let exception = &self.exception;
+        if !matches!(exception.action, ExceptionAction::ReadStatus)
+            || exception.original_payer.is_none()
+            || !exception.receivers.is_empty()
+        {
+            return Ok(false);
+        }
+        let (same_uetr, no_uetr) = futures::try_join!(
+            read_own_outcome(client, exception.original_id),
+            read_own_outcome(client, exception.reported_ids.derive_id(0, false))
+        )?;
+        Ok(same_uetr
+            .iter()
+            .chain(&no_uetr)
+            .any(|it| it.details.payee == NO_PAYEE))
     }
 
     /// Returns true if the times, and the deliveries under `key`, decide the comparison.

@@ -261,6 +261,13 @@ fn status_of_a_forwarded_or_invalid_payment_is_its_own() {
     assert_eq!(payee.send_transaction(&forwarded), "RJCT FF01");
     let original = build_original_group(&delivered) + &build_agent("InstdAgt", "DIMOZZ03");
     payee.expect_refusal(&build_status_request(&original), "InstdAgt");
+    for (address, expected) in [
+        ("", "PDNG FF01"),
+        (&*build_agent("InstdAgt", PAYER), "ACSC"),
+    ] {
+        let request = build_status_request(&(build_original_group(&delivered) + address));
+        assert_eq!(payee.send_transaction(&request), expected);
+    }
     let own_payment = format_uetr(1) + &quote_amount("EUR", "10");
     assert_eq!(
         payee.send_transaction(&build_status_request(&own_payment)),
