@@ -11,8 +11,10 @@ use std::time::Instant;
 
 use dimora_ledger::{Deferred, ExtractBuilder, Ledger};
 use dimora_types::{
-    BankId, Block, Height, IdLogKind, SignedProposal, TransferId, TransferKey, TransferRecord,
+    BankId, Block, BlockHeader, Height, IdLogKind, SignedProposal, TransferId, TransferKey,
+    TransferRecord,
 };
+use parking_lot::Mutex;
 
 use crate::error::{Result, StorageError, catch_damage, tolerate_damage};
 use crate::executed_block::ExecutedBlock;
@@ -35,6 +37,8 @@ const MAX_OVERDUE_FACTOR: u64 = 4;
 /// reservation has entries that are 15 times as large as an ordinary transfer's.
 const INTERVAL_FLUSH_COUNT: u64 = 2;
 
+pub(crate) type ResultQueue = Arc<Mutex<Vec<(BlockHeader, BlockRecord)>>>;
+
 pub struct Executor {
     state: State,
     preparer: BlockPreparer,
@@ -47,6 +51,8 @@ pub struct Executor {
     pub(crate) headers: Option<Arc<HeaderStore>>,
     /// Receives the record of each executed block, under the same condition.
     pub(crate) outcomes: Option<Arc<OutcomeLog>>,
+    /// If set, it receives each header and record instead, and its owner passes them on.
+    pub(crate) result_queue: Option<ResultQueue>,
     /// If false, damage that neither the checkpoint nor the log can replace is an error.
     pub(crate) waits_for_pages: bool,
     checkpoint_height: Height,
@@ -72,6 +78,7 @@ impl Executor {
             log,
             headers: None,
             outcomes: None,
+            result_queue: None,
             waits_for_pages: false,
             transfers_since_checkpoint: 0,
             running_checkpoint: None,
@@ -292,10 +299,15 @@ impl Executor {
         let previous_count = self.state.ids.active_record_count();
         let headers = self.headers.clone();
         let outcomes = self.outcomes.clone();
+        let result_queue = self.result_queue.clone();
         let executed = self.state.apply_block(
             preparation,
             &mut self.certified_log,
             move |block, executed, events| {
+                if let Some(queue) = result_queue {
+                    let record = BlockRecord::new(block, executed, events);
+                    return queue.lock().push((executed.header, record));
+                }
                 if let Some(headers) = headers {
                     headers.insert(executed.header);
                 }

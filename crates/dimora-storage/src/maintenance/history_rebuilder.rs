@@ -2,7 +2,8 @@
 //! execution of the log from block 1.
 //!
 //! The running history keeps serving what it has, and is replaced once the second execution has
-//! reached the end of the log. A restart begins again.
+//! reached the end of the log. A restart begins again. After a result that the ledger contradicts, the node
+//! takes what it lacks from the peers instead.
 //!
 //! A node that prunes executes the older blocks as a peer supplies them, and stores none. They prove
 //! nothing until their hash chain has reached the log, so the execution gives no header before that.
@@ -13,6 +14,7 @@ use std::sync::atomic::Ordering;
 use dimora_types::{ChainError, Committee, Height};
 
 use super::repair_source::{RepairError, RepairSource};
+use super::result_checker::Agreement;
 use super::second_execution::SecondExecution;
 use crate::error::Result;
 use crate::reader::Reader;
@@ -38,7 +40,9 @@ impl HistoryRebuilder {
         let is_incomplete = reader.lacks_derived_history()
             || self.has_damaged_pages()
             || reader.headers.has_lost_headers.load(Ordering::Relaxed);
-        let can_start = self.is_block_available(1) && reader.log.list_gaps().is_empty();
+        let can_start = self.is_block_available(1)
+            && reader.log.list_gaps().is_empty()
+            && !reader.state.damage.has_rebuild_diverged();
         // After an error the rebuild is dropped, and the next call starts another.
         let mut rebuild = match self.rebuild.take() {
             Some(rebuild) => rebuild,
@@ -68,8 +72,25 @@ impl HistoryRebuilder {
         }
         let last_height = reader.get_last_height();
         let step_height = last_height.min(height + STEP_BLOCK_COUNT);
-        let has_advanced = rebuild.execute_log(step_height)?;
+        let has_advanced = rebuild.execute_log(reader, step_height, step_height == last_height)?;
         let is_at_end = has_advanced && step_height == last_height;
+        match rebuild.get_agreement() {
+            Agreement::Diverged(height) => {
+                tracing::warn!(
+                    height,
+                    "the rebuild's result of this block differs from the ledger's, so the node fetches what it lacks from the peers"
+                );
+                reader.state.damage.record_diverged_rebuild();
+                rebuild.abandon()?;
+                return Ok(false);
+            }
+            // The next block that the node executes decides it.
+            Agreement::Disputed if is_at_end => {
+                self.rebuild = Some(rebuild);
+                return Ok(false);
+            }
+            _ => {}
+        }
         if is_at_end {
             // It writes a checkpoint, which must not flush the history that is replaced below.
             rebuild.repair_id_log(reader)?;

@@ -13,6 +13,7 @@ mod page_repairer;
 mod pruner;
 mod repair_source;
 mod repairer;
+mod result_checker;
 mod retention;
 mod scrubber;
 mod second_execution;

@@ -97,7 +97,7 @@ impl Pruner {
     fn can_delete(&self, heights: &Range<Height>) -> bool {
         let reader = &self.reader;
         // The rebuild starts at block 1, which the peers may be deleting too.
-        let awaits_rebuild = reader.log.is_replayable() && reader.lacks_derived_history();
+        let awaits_rebuild = reader.can_replay_log() && reader.lacks_derived_history();
         // The rule counts on 2f+1 other nodes for the blocks that only a named node may delete. One of them may
         // still refill, as after a change of the names, and its log can start one block after its source's.
         let is_replicated = self.replicated_height <= heights.start + 1;

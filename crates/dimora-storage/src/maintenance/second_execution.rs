@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use dimora_types::{Committee, Height, Tip};
 
 use super::repair_source::{RepairError, RepairSource, fetch_block};
+use super::result_checker::{Agreement, ResultChecker};
 use crate::directory::DataDirectory;
 use crate::disk::check_space;
 use crate::error::{Result, StorageError, tolerate_damage};
@@ -16,6 +17,7 @@ use crate::state::{SharedState, StateSource};
 
 pub(super) struct SecondExecution {
     executor: Executor,
+    checker: ResultChecker,
     directory: DataDirectory,
     /// The files of headers that were damaged or unreadable before the first block was executed.
     damaged_header_numbers: Vec<u64>,
@@ -37,6 +39,7 @@ impl SecondExecution {
         };
         Ok(Self {
             executor: Executor::open(reader.log.clone(), source)?,
+            checker: ResultChecker::default(),
             directory,
             damaged_header_numbers: reader.headers.scrub_files()?,
         })
@@ -47,8 +50,20 @@ impl SecondExecution {
     }
 
     /// Returns false if it has stopped at a damaged block.
-    pub fn execute_log(&mut self, last_height: Height) -> Result<bool> {
-        self.executor.execute_log(last_height)
+    pub fn execute_log(
+        &mut self,
+        reader: &Reader,
+        last_height: Height,
+        is_final: bool,
+    ) -> Result<bool> {
+        let is_complete = self.executor.execute_log(last_height)?;
+        let log = &self.executor.certified_log;
+        (self.checker).check_results(reader, log, is_final && is_complete)?;
+        Ok(is_complete)
+    }
+
+    pub fn get_agreement(&self) -> Agreement {
+        self.checker.agreement
     }
 
     /// Executes the next block from `source`. The log has pruned it, and starts at `first_height`.
@@ -59,6 +74,7 @@ impl SecondExecution {
         source: &mut dyn RepairSource,
     ) -> Result<(), RepairError> {
         (self.executor.headers, self.executor.outcomes) = (None, None);
+        self.executor.result_queue = None;
         (self.executor.shared_state().retention).set_pruned_below(first_height);
         let parent = self.executor.last_proposal().map(Arc::as_ref);
         let (block, certificate) = fetch_block(self.height() + 1, parent, committee, source)?;
@@ -77,6 +93,7 @@ impl SecondExecution {
                 Ok(_) => {
                     executor.headers = Some(reader.headers.clone());
                     executor.outcomes = Some(reader.outcomes.clone());
+                    executor.result_queue = Some(self.checker.queue.clone());
                 }
                 Err(error) if error.is_damage() => {
                     reader.log.report_read_error(tip.height + 1, &error);
@@ -98,14 +115,14 @@ impl SecondExecution {
         }
     }
 
-    /// Returns false if a damaged block keeps the rebuild from the end of the log.
+    /// Returns false if a damaged block keeps the rebuild from the end of the log, or a header contradicts it.
     pub fn replace_history(&mut self, reader: &Reader) -> Result<bool> {
         let rebuilt = self.executor.shared_state().clone();
         // The running history has no entry beyond the log.
         let catch_up = || {
-            let is_at_end = self.executor.execute_log(reader.get_last_height())?;
+            let is_at_end = self.execute_log(reader, reader.get_last_height(), true)?;
             self.executor.wait_for_background_work()?;
-            Ok(is_at_end)
+            Ok(is_at_end && self.get_agreement() == Agreement::Consistent)
         };
         if !(reader.state.history).replace_content(&rebuilt.history, catch_up)? {
             return Ok(false);

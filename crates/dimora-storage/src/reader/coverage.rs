@@ -64,7 +64,7 @@ impl Reader {
         let coverage = self.get_coverage();
         let retention = &self.state.retention;
         let first_block_height = coverage.blocks.find_suffix_start(coverage.end_height);
-        if first_block_height == 1 {
+        if first_block_height == 1 && !self.state.damage.has_rebuild_diverged() {
             return false;
         }
         let awaits_blocks = first_block_height > self.get_required_height()
@@ -92,9 +92,15 @@ impl Reader {
         !missing.is_empty() && !self.can_rebuild_history()
     }
 
-    /// Returns true unless neither this node nor any peer is known to hold every block.
+    /// Returns true if the node can derive its history from its own log.
+    pub(crate) fn can_replay_log(&self) -> bool {
+        self.log.is_replayable() && !self.state.damage.has_rebuild_diverged()
+    }
+
+    /// Returns true unless neither this node nor any peer is known to hold every block, or a rebuild has diverged.
     fn can_rebuild_history(&self) -> bool {
         let oldest_peer_height = self.state.retention.get_oldest_peer_height();
-        self.log.is_replayable() || oldest_peer_height.is_none_or(|height| height <= 1)
+        (self.log.is_replayable() || oldest_peer_height.is_none_or(|height| height <= 1))
+            && !self.state.damage.has_rebuild_diverged()
     }
 }

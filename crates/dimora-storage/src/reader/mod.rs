@@ -152,6 +152,21 @@ impl Reader {
     /// Returns the header of a block in the log if this node's execution has given it (T2). Otherwise
     /// it has the header derived, by an execution from block 1.
     pub fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {
+        self.look_up_header(height, || {
+            (self.headers.has_lost_headers).store(true, Ordering::Relaxed)
+        })
+    }
+
+    /// Like [`Self::read_header`], but a missing header starts no execution.
+    pub(crate) fn find_header(&self, height: Height) -> Result<Option<BlockHeader>> {
+        self.look_up_header(height, || {})
+    }
+
+    fn look_up_header(
+        &self,
+        height: Height,
+        report_loss: impl FnOnce(),
+    ) -> Result<Option<BlockHeader>> {
         let read_confirmed = || -> Result<_> {
             // A repair lists a height before it stores the certificate.
             let mut certificate = self.read_certificate(height)?;
@@ -170,8 +185,9 @@ impl Reader {
         let Some(header) = self.headers.read_header(height)? else {
             // A checkpoint drops the header once the certificate has arrived.
             let header = read_confirmed()?;
-            let is_lost = header.is_none() && is_executed;
-            (self.headers.has_lost_headers).fetch_or(is_lost, Ordering::Relaxed);
+            if header.is_none() && is_executed {
+                report_loss();
+            }
             return Ok(header);
         };
         // Recovery may have set aside the block that gave this header.

@@ -9,7 +9,7 @@ use crate::error::{Result, StorageError};
 use crate::log::LogReader;
 
 /// How far after a block its next certificate may be. A crash loses fewer.
-const MAX_UNCERTIFIED_BLOCK_COUNT: Height = 4096;
+pub(crate) const MAX_UNCERTIFIED_BLOCK_COUNT: Height = 4096;
 
 pub(crate) struct CertifiedLog {
     /// A restore sets it to the log of its source.
@@ -28,7 +28,7 @@ impl CertifiedLog {
         }
     }
 
-    fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {
+    pub fn read_header(&self, height: Height) -> Result<Option<BlockHeader>> {
         if let Some(header) = self.log.get_supplied_header(height) {
             return Ok(Some(header));
         }

@@ -20,6 +20,7 @@ pub(crate) struct DamageRegistry {
     page_files: Mutex<BTreeMap<PageFileId, bool>>,
     is_awaiting_pages: AtomicBool,
     has_scrubbed_all: AtomicBool,
+    has_rebuild_diverged: AtomicBool,
 }
 
 impl DamageRegistry {
@@ -102,6 +103,15 @@ impl DamageRegistry {
     /// A rebuild has left these files damaged, so another waits until the scrub finds damage again.
     pub fn postpone_rebuilds(&self) {
         (self.page_files.lock().values_mut()).for_each(|is_due| *is_due = false);
+    }
+
+    /// Returns true once an execution from block 1 has contradicted the ledger. Another would do so too.
+    pub fn has_rebuild_diverged(&self) -> bool {
+        self.has_rebuild_diverged.load(Ordering::Relaxed)
+    }
+
+    pub fn record_diverged_rebuild(&self) {
+        self.has_rebuild_diverged.store(true, Ordering::Relaxed);
     }
 
     /// Returns true once a scrub pass has ended without a failed step. Its findings are visible then.

@@ -24,7 +24,7 @@ mod stored;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-pub(crate) use certified_log::CertifiedLog;
+pub(crate) use certified_log::{CertifiedLog, MAX_UNCERTIFIED_BLOCK_COUNT};
 pub(crate) use checkpoint::{Checkpoint, CheckpointJob};
 use dimora_ledger::{
     BlockResults, CertifiedChain, Deferred, ExecuteError, Ledger, LedgerStore, PageRecords,

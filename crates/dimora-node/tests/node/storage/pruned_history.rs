@@ -60,7 +60,18 @@ async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
     for (index, prefix) in [(0, "ids"), (1, "permanent")] {
         cluster.stop_node(index);
         let directory = cluster.build_config(index).data_directory;
-        page_paths.push(directory.join(format!("{prefix}-000000000000.pages")));
+        let path = directory.join(format!("{prefix}-000000000000.pages"));
+        // A node that has pruned writes no checkpoint at its stop while its last block lacks a certificate.
+        wait_until("the node has written its pages", async || {
+            if !path.exists() {
+                cluster.start_node(index);
+                cluster.wait_until_ready().await;
+                cluster.stop_node(index);
+            }
+            path.exists()
+        })
+        .await;
+        page_paths.push(path);
     }
     (page_paths.iter()).for_each(|path| std::fs::remove_file(path).unwrap());
     // It has one peer, and the ledger is stalled, since only the nodes 0 and 2 run.
@@ -167,8 +178,11 @@ async fn statement_names_a_usable_start_after_all_nodes_have_lost_their_history(
     cluster.wait_until_ready().await;
     let lost_time = pay(&payer, 2).await;
     let height = payer.get_accounts().await.unwrap().height();
-    wait_until("every node has executed the payment", async || {
-        (0..4).all(|index| cluster.get_node(index).get_status().block_height >= height)
+    // A stop may write no checkpoint, and a replay would restore the entry. Checkpoints begin at most 16 blocks
+    // apart, each after the previous one is durable.
+    wait_until("every node's checkpoint covers the payment", async || {
+        pay(&payer, 3).await;
+        (0..4).all(|index| cluster.get_node(index).get_status().block_height > height + 32)
     })
     .await;
     for index in 0..4 {

@@ -191,7 +191,8 @@ impl HistoryFetcher {
         let awaits_blocks = peer_first_height.saturating_add(1) < first_height
             && now < first_block_since + BACKFILL_TIMEOUT
             && (state.retention.keeps_history() || state.retention.lacks_unreleased_blocks());
-        let is_derivable = self.reader.log.is_replayable() || peer_first_height <= 1;
+        let is_derivable = (self.reader.log.is_replayable() || peer_first_height <= 1)
+            && !state.damage.has_rebuild_diverged();
         if is_derivable || awaits_blocks || state.history.lock_entries().has_damaged_run() {
             return None;
         }

@@ -12,7 +12,9 @@ use crate::backup::creation::copy_disk;
 use crate::backup::restore::restore_with_votes;
 use crate::faults::damage::prune_store;
 use crate::faults::device_errors::count_lost_entries;
-use crate::script::{Script, ScriptSource, create_options, flip_bit, list_files, read_file};
+use crate::script::{
+    Script, ScriptSource, certify_header, create_options, flip_bit, list_files, read_file,
+};
 use crate::snapshot::fixture::{
     FIRST_PEER, LAST_PEER, NODE, Peers, check_installation, create_script, open_store,
     pass_response,
@@ -405,6 +407,46 @@ fn history_that_no_peer_holds_is_missing_but_not_awaited() {
     assert!(reader.is_refilling());
     (peers.serve_fetcher(&mut fetcher, 20, &pass_response)).unwrap();
     check_history(&peers, &reader, 45);
+}
+
+/// The certificates from `first_wrong_height` on have a state that no replay gives, as after a block without a variant.
+#[test]
+fn rebuild_that_differs_from_the_certificates_stores_nothing_and_the_peers_supply_the_history() {
+    let script = Script::generate_undated(80, 24);
+    for (first_wrong_height, first_missing_height) in [(1, 1), (30, 1), (70, 65), (79, 65)] {
+        let disk = SimulatedDisk::default();
+        let mut store = script.open_store(&disk).unwrap();
+        for height in 1..=80 {
+            let mut group = script.build_group(height);
+            for certificate in &mut group.certificates {
+                let mut header = certificate.header;
+                header.state_hash.0[0] ^= u8::from(header.height >= first_wrong_height);
+                *certificate = certify_header(&script.cluster, header);
+            }
+            store.writer.commit(&group).unwrap();
+            script.execute_block(&mut store, height).unwrap();
+        }
+        store.executor.write_checkpoint().unwrap();
+        drop(store);
+        let mut names = list_files(&disk, "");
+        names.retain(|name| name.starts_with("history-") || name.starts_with("outcomes-"));
+        (names.iter()).for_each(|name| disk.remove_file(name).unwrap());
+
+        let store = script.open_store(&disk).unwrap();
+        let reader = &store.reader;
+        let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+        while maintenance.rebuild_history().unwrap() {}
+        let is_stored = |height| reader.read_outcomes(height..height + 1).unwrap().is_some();
+        assert!((1..80).all(|height| is_stored(height) == (height < first_missing_height)));
+        assert!(reader.is_history_incomplete() && reader.is_refilling());
+        assert!(!maintenance.rebuild_history().unwrap());
+
+        let mut peers = Peers::start(&script, 80);
+        let mut fetcher = create_history_fetcher(&peers, reader);
+        (peers.serve_fetcher(&mut fetcher, 100, &pass_response)).unwrap();
+        check_history(&peers, reader, 80);
+        assert!(!reader.lacks_history());
+    }
 }
 
 /// Each file that holds history is damaged or deleted on a node whose peers have pruned block 1.
