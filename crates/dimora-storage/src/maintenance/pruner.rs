@@ -100,15 +100,12 @@ impl Pruner {
         let awaits_rebuild = reader.can_replay_log() && reader.lacks_derived_history();
         // The rule counts on 2f+1 other nodes for the blocks that only a named node may delete. One of them may
         // still refill, as after a change of the names, and its log can start one block after its source's.
-        let is_replicated = self.replicated_height <= heights.start + 1;
-        let permission = match (awaits_rebuild, is_replicated) {
-            (false, true) => self.permission,
-            // Neither a false claim nor a slow rebuild may fill the disk.
-            _ if self.is_disk_nearly_full() => self.permission,
-            (false, false) => self.permission.restrict_to_all_nodes(),
-            (true, _) => return false,
-        };
-        self.is_released(permission, heights.end, 0)
+        let unreplicated_end = heights.end.min(self.replicated_height.saturating_sub(1));
+        let awaits_peers = unreplicated_end > heights.start
+            && !self.is_released(self.permission.restrict_to_all_nodes(), unreplicated_end, 0);
+        // Neither a false claim nor a slow rebuild may fill the disk.
+        (!awaits_rebuild && !awaits_peers || self.is_disk_nearly_full())
+            && self.is_released(self.permission, heights.end, 0)
     }
 
     fn is_disk_nearly_full(&self) -> bool {

@@ -46,7 +46,11 @@ async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
         .await;
     }
     (0..4).for_each(|index| cluster.stop_node(index));
-    (0..4).for_each(|index| cluster.start_node(index));
+    // The stop of a node that has pruned writes no checkpoint while its last block lacks a certificate.
+    for index in 0..2 {
+        cluster.start_node_with(index, |config, _| config.storage.checkpoint_block_count = 4);
+    }
+    (2..4).for_each(|index| cluster.start_node(index));
     cluster.wait_until_ready().await;
     let mut transfers: Vec<_> = (0..500).map(|_| create_transfer(2, 1)).collect();
     (transfers.iter_mut()).for_each(|it| it.repeat_checks.is_undated = true);
@@ -56,23 +60,17 @@ async fn lost_page_files_come_from_a_peer_although_all_nodes_prune() {
         (0..4).all(|index| cluster.get_node(index).get_status().block_height >= height)
     })
     .await;
-    let mut page_paths = Vec::new();
-    for (index, prefix) in [(0, "ids"), (1, "permanent")] {
-        cluster.stop_node(index);
+    let page_paths = [(0, "ids"), (1, "permanent")].map(|(index, prefix)| {
         let directory = cluster.build_config(index).data_directory;
-        let path = directory.join(format!("{prefix}-000000000000.pages"));
-        // A node that has pruned writes no checkpoint at its stop while its last block lacks a certificate.
-        wait_until("the node has written its pages", async || {
-            if !path.exists() {
-                cluster.start_node(index);
-                cluster.wait_until_ready().await;
-                cluster.stop_node(index);
-            }
-            path.exists()
-        })
-        .await;
-        page_paths.push(path);
-    }
+        directory.join(format!("{prefix}-000000000000.pages"))
+    });
+    wait_until("the nodes 0 and 1 have written their pages", async || {
+        pay(&payer, 2).await;
+        page_paths.iter().all(|path| path.exists())
+    })
+    .await;
+    let height = payer.get_accounts().await.unwrap().height();
+    (0..2).for_each(|index| cluster.stop_node(index));
     (page_paths.iter()).for_each(|path| std::fs::remove_file(path).unwrap());
     // It has one peer, and the ledger is stalled, since only the nodes 0 and 2 run.
     cluster.stop_node(3);

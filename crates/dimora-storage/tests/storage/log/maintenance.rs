@@ -210,6 +210,31 @@ fn named_node_keeps_the_blocks_that_too_few_peers_hold_while_it_has_space() {
 }
 
 #[test]
+fn named_node_prunes_wherever_the_peers_logs_start_among_the_released_blocks() {
+    let script = Script::new(40);
+    let retention = Retention::Prune {
+        local_segment_count: 1,
+    };
+    for peer_first_height in 1..20 {
+        let disk = FaultyDisk::default();
+        disk.set_available_percent(50);
+        let mut store =
+            Store::open(Arc::new(disk), &script.cluster.file, create_options()).unwrap();
+        script.advance_store(&mut store, 40);
+        let rule = dimora_types::RetentionRule {
+            pruning_nodes: vec![dimora_types::NodeId(0)],
+            prune_below_height: Some(peer_first_height),
+            keep_log_mib: None,
+        };
+        let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+        maintenance.set_pruning_permission(rule.get_permission(dimora_types::NodeId(0)));
+        maintenance.set_replicated_height(peer_first_height);
+        while maintenance.process_sealed_segments().unwrap() {}
+        assert!(store.reader.get_first_height() > 30, "{peer_first_height}");
+    }
+}
+
+#[test]
 fn pruning_keeps_block_1_until_the_history_is_rebuilt_from_it() {
     let (script, disk) = (Script::new(40), SimulatedDisk::default());
     script.write_certified_blocks(&disk, 40);
