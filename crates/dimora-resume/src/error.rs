@@ -18,7 +18,7 @@ pub enum ResumeError {
     #[error(transparent)]
     Start(#[from] ClusterFileError),
     #[error(
-        "it is not a report of format version 1 that a node of this cluster has signed in this era"
+        "it is not a report of format version 1 that a node of this cluster has signed in this era; if its owner has missed a resumption, export it again with the newest cluster file"
     )]
     InvalidReport,
     #[error("no data directory or backup among the sources holds a valid ledger{0}")]

@@ -10,7 +10,7 @@ use dimora_types::{
 
 use crate::commands::check_commands;
 use crate::error::{Result, ResumeError};
-use crate::omissions::is_kept;
+use crate::omissions::{is_kept, is_rolled_back};
 use crate::pool::Pool;
 use crate::report::{DiskReport, MAX_BLOCK_COUNT};
 use crate::restore::CheckpointProof;
@@ -123,6 +123,10 @@ fn check_later_data(copy: &SurvivingCopy, record: &EraRecord, cluster: &ClusterF
         .chain(last_proposal)
         .find(|proposal| !is_kept(proposal, record, committee))
     {
+        // The node has missed an earlier resumption, so no plan could keep that block.
+        Some(proposal) if is_rolled_back(&proposal, committee) => {
+            Err(ResumeError::OutdatedDirectory(proposal.height()))
+        }
         Some(proposal) => Err(ResumeError::LaterData {
             height: proposal.height(),
             base_height: record.base_height(),

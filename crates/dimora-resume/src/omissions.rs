@@ -115,7 +115,7 @@ pub(crate) fn is_kept(
 }
 
 /// Returns true if `proposal` is from an era that has ended, and a later era has not kept its block.
-fn is_rolled_back(proposal: &SignedProposal, committee: &Committee) -> bool {
+pub(crate) fn is_rolled_back(proposal: &SignedProposal, committee: &Committee) -> bool {
     let (height, digest) = (proposal.height(), proposal.digest());
     (0..committee.eras().len()).any(|index| {
         committee.find_rollback(index, height, &digest).is_some()

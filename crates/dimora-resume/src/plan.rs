@@ -51,7 +51,7 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
         .map_or(Tip::GENESIS, |it| get_certified_tip(it));
     let current_nodes = pool.list_current_nodes();
     let proof = CheckpointProof::Sources(&options.trusted_sources);
-    pool.restore_state(&target, certified, &options.store, proof)?;
+    let faults = pool.restore_state(&target, certified, &options.store, proof)?;
     let (store, base) = pool.build_base(target, &options.store)?;
     let base_tip = base.get_tip();
     if base_tip.height == 0 {
@@ -91,7 +91,23 @@ pub fn plan_era(pool: &Pool, target: Arc<dyn Disk>, options: &PlanOptions) -> Re
     };
     let coverage = store.reader.get_coverage();
     let sources = (pool.extents.iter()).filter(|it| !options.partial_sources.contains(&it.name));
-    refusals.extend(sources.flat_map(|it| it.list_omissions(&record, &coverage, pool)));
+    for source in sources {
+        let name = source.name.clone();
+        let omissions = Vec::from_iter(source.list_omissions(&record, &coverage, pool));
+        if faults.damaged_entries_source.as_ref() == Some(&name) {
+            refusals.push(Refusal::DamagedEntries(name));
+        } else if let Some(cause) = faults.causes.get(&name).filter(|_| !omissions.is_empty()) {
+            let cause = cause.clone();
+            refusals.push(Refusal::UnusableSource { name, cause });
+        }
+        refusals.extend(omissions);
+    }
+    let is_unknown = |era: &&Era| cluster.committee().eras().iter().all(|it| it.id != era.id);
+    // A record that did not start is in no cluster file, and its replacement has a higher number.
+    let mut unknown_eras = options.earlier_eras.iter().filter(is_unknown);
+    if let Some(era) = unknown_eras.find(|it| it.record.era >= record.era) {
+        refusals.push(Refusal::UnknownEra(era.record.era));
+    }
     if options.last_sequence.is_none()
         && (has_lost_commands || record.count_tolerated_faults().is_none())
     {

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use dimora_storage::StoreOptions;
-use dimora_types::{NodeId, PublicKey, SealingKey, SignedCommand};
+use dimora_types::{Era, NodeId, PublicKey, SealingKey, SignedCommand};
 
 #[derive(Clone, Default)]
 pub struct PlanOptions {
@@ -20,6 +20,8 @@ pub struct PlanOptions {
     pub kept_sequences: SequenceSet,
     /// The lost commands that may withdraw more than an account holds at the base.
     pub overdraft_sequences: SequenceSet,
+    /// The records of earlier resumptions, which the cluster file should have.
+    pub earlier_eras: Vec<Era>,
     /// The keys from the records of eras that may be lost as a whole.
     pub sealing_keys: Vec<SealingKey>,
     /// Continues without the sealed commands of a lost era if no key opens them.

@@ -38,6 +38,19 @@ pub(crate) struct PooledCopy {
     pub copy: SurvivingCopy,
     /// Its last certified block.
     pub certified: Tip,
+    /// The same if revoked keys count too.
+    claimed: Tip,
+}
+
+impl PooledCopy {
+    /// Returns the block to which a restore should lead. Without block 1 and a valid certificate, it can only
+    /// fail or reach the checkpoint, so a false claim gains nothing.
+    pub fn get_claimed_tip(&self) -> Tip {
+        match self.certified == Tip::GENESIS && *self.copy.get_heights().start() > 1 {
+            true => self.claimed,
+            false => self.certified,
+        }
+    }
 }
 
 pub(crate) fn get_certified_tip(certificate: &BlockCertificate) -> Tip {
@@ -76,7 +89,8 @@ impl Pool {
         let copy = SurvivingCopy::open(disk, &self.cluster)?;
         let report = DiskReport::read(&copy, &self.committee);
         let claimed = find_last_certificate(&copy, &self.committee.with_all_keys());
-        self.claimed_height = (self.claimed_height).max(claimed.map_or(0, |it| it.header.height));
+        let claimed = claimed.as_deref().map_or(Tip::GENESIS, get_certified_tip);
+        self.claimed_height = self.claimed_height.max(claimed.height);
         let tip = report
             .certificate
             .as_deref()
@@ -90,6 +104,7 @@ impl Pool {
             name: name.to_owned(),
             copy,
             certified: tip,
+            claimed,
         });
         Ok(())
     }

@@ -17,13 +17,23 @@ pub enum Refusal {
         base_height: Height,
     },
     #[error(
-        "{name} shows history in blocks {first_height} to {last_height} that the base would lack; add a backup that leads from there to the later blocks, or give that history up with `--partial-source {name}`"
+        "{name} shows history in blocks {first_height} to {last_height} that the base would lack; add a backup that leads from there to the later blocks, or give up those blocks, and all account entries up to block {last_height}, with `--partial-source {name}`"
     )]
     EarlierBlocks {
         name: String,
         first_height: Height,
         last_height: Height,
     },
+    #[error("the plan cannot start from {name}, which may explain the next line: {cause}")]
+    UnusableSource { name: String, cause: String },
+    #[error(
+        "{0} has damaged account entries; add another backup, or give up each account's entries up to the damage with `--partial-source {0}`"
+    )]
+    DamagedEntries(String),
+    #[error(
+        "the cluster file lacks era {0}, whose record is among the commands; use the newest cluster file, or pass a higher --era if that record never started"
+    )]
+    UnknownEra(u32),
     #[error(
         "the sources do not show whether commands after number {0} have executed; state the number of the last command before the disaster with --last-command"
     )]

@@ -2,11 +2,13 @@
 
 use std::cell::{LazyCell, OnceCell};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
 use dimora_storage::{
-    DeferredWork, Disk, RestoreOptions, StorageError, StoreOptions, VerifyError, restore_backup,
+    DeferredWork, Disk, RestoreOptions, RestoreReport, StorageError, StoreOptions, VerifyError,
+    restore_backup,
 };
 use dimora_types::{BlockCertificate, ClusterFile, Digest, EraRecord, Height, Tip};
 
@@ -21,6 +23,15 @@ pub(crate) enum CheckpointProof<'a> {
     Record(&'a EraRecord),
     /// The operators' trust in the sources with these names.
     Sources(&'a [String]),
+}
+
+/// What a restore has found wrong with the sources.
+#[derive(Default)]
+pub(crate) struct SourceFaults {
+    /// Why each source that it has passed over does not restore, by name.
+    pub causes: BTreeMap<String, String>,
+    /// The restored source, if it has damaged entries that no replay can derive.
+    pub damaged_entries_source: Option<String>,
 }
 
 /// The ways to restore a source, from the fastest to the one that keeps least.
@@ -86,12 +97,12 @@ impl Pool {
         tip: Tip,
         options: &StoreOptions,
         proof: CheckpointProof,
-    ) -> Result<()> {
+    ) -> Result<SourceFaults> {
         let sources = (self.copies.iter()).filter(|it| it.certified.height <= tip.height);
         let mut candidates: Vec<_> = sources
             .map(|source| Candidate {
                 source,
-                reached_height: self.find_reached_height(source.certified, tip),
+                reached_height: self.find_reached_height(source.get_claimed_tip(), tip),
                 first_height: find_contiguous_first_height(&source.copy),
                 unproved_entry_count: OnceCell::new(),
                 method: Method::FromCheckpoint,
@@ -102,16 +113,24 @@ impl Pool {
             let has_first_block = (self.copies.iter()).any(|it| it.copy.read_block(1).is_some());
             has_first_block.then(|| self.find_reached_height(Tip::GENESIS, tip))
         });
-        let mut causes = Vec::new();
+        let mut faults = SourceFaults::default();
         let is_replayable = |height: Height| *replayed_height >= Some(height.max(1));
         while let Some(mut best) = take_best(&mut candidates, &self.cluster) {
             if !best.is_whole() && is_replayable(best.reached_height) {
-                return Ok(());
+                return Ok(faults);
             }
-            let Some(cause) = self.restore_candidate(&best, target, tip, options, proof)? else {
-                return Ok(());
+            let PooledCopy { name, copy, .. } = best.source;
+            let cause = match self.restore_candidate(&best, target, tip, options, proof)? {
+                Ok(report) => {
+                    let is_damaged = report.first_height > 1
+                        && (report.forged_history_count > 0 || copy.check_entry_files().is_err());
+                    faults.damaged_entries_source = is_damaged.then(|| name.clone());
+                    faults.causes.remove(name);
+                    return Ok(faults);
+                }
+                Err(cause) => describe_failure(name, &cause, proof),
             };
-            causes.push(describe_failure(&best.source.name, &cause, proof));
+            faults.causes.insert(name.clone(), cause);
             best.method = match best.method {
                 Method::FromCheckpoint if best.first_height == 1 => Method::FromFirstBlock,
                 Method::FromCheckpoint | Method::FromFirstBlock => Method::WithoutDamage,
@@ -119,11 +138,15 @@ impl Pool {
             };
             candidates.push(best);
         }
-        causes.dedup();
-        match is_replayable(1) {
-            true => Ok(()),
-            false => Err(ResumeError::NoState(causes.concat())),
+        if is_replayable(1) {
+            return Ok(faults);
         }
+        let causes = faults.causes.iter();
+        Err(ResumeError::NoState(
+            causes
+                .map(|(name, cause)| format!("; {name}: {cause}"))
+                .collect(),
+        ))
     }
 
     fn find_reached_height(&self, start: Tip, tip: Tip) -> Height {
@@ -134,7 +157,7 @@ impl Pool {
         (chain.and_then(|mut chain| chain.pop()).unwrap_or(start)).height
     }
 
-    /// Returns the fault of the source, if it has one. A fault of `target` is an error, so that no smaller
+    /// The inner error is a fault of the source. A fault of `target` is the outer one, so that no smaller
     /// source takes this one's place.
     fn restore_candidate(
         &self,
@@ -143,7 +166,7 @@ impl Pool {
         tip: Tip,
         options: &StoreOptions,
         proof: CheckpointProof,
-    ) -> Result<Option<VerifyError>> {
+    ) -> Result<std::result::Result<RestoreReport, VerifyError>> {
         let fetch_certificate = |height| {
             let certificate = self
                 .certificates
@@ -182,7 +205,7 @@ impl Pool {
         let source = candidate.source.copy.disk.clone();
         match restore_backup(source, target.clone(), &self.cluster, &options) {
             Err(VerifyError::Storage(error)) if is_target_fault(&error) => Err(error.into()),
-            result => Ok(result.err()),
+            result => Ok(result),
         }
     }
 }
@@ -201,10 +224,10 @@ fn is_target_fault(error: &StorageError) -> bool {
 }
 
 fn describe_failure(name: &str, cause: &VerifyError, proof: CheckpointProof) -> String {
-    let mut text = format!("; {name}: {cause}");
+    let mut text = cause.to_string();
     if let (VerifyError::UncertifiedCheckpoint(_), CheckpointProof::Sources(_)) = (cause, proof) {
         text += &format!(
-            ", so it needs --accept-revoked-keys if a key is revoked, and otherwise `--trust-checkpoint {name}`"
+            ", so it needs --accept-revoked-keys if all sources predate a key's revocation, and otherwise `--trust-checkpoint {name}`"
         );
     }
     text

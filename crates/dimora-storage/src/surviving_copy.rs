@@ -93,6 +93,13 @@ impl SurvivingCopy {
         })
     }
 
+    /// Reads all stored account entries, and fails if a checksum does not match.
+    pub fn check_entry_files(&self) -> Result<()> {
+        let history = StoredHistory::read(&self.log.directory)?;
+        let mut runs = history.iter().flat_map(|history| history.runs.iter());
+        runs.try_for_each(|run| run.verify_checksums())
+    }
+
     /// Returns how many entries up to the checkpoint a restore would lack, because no running hash proves them.
     /// It reads the log once per account.
     pub fn count_unproved_entries(&self, cluster: &ClusterFile) -> Result<u64> {

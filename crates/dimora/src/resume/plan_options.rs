@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use dimora_resume::{PlanOptions, SequenceSet};
-use dimora_types::ClusterFile;
+use dimora_types::{ClusterFile, Era};
 
 use crate::admin::CommandFile;
 
@@ -52,8 +52,11 @@ impl LossOptions {
         };
         for path in &self.commands {
             let file = CommandFile::read(path, cluster)?;
-            match file.command.action.as_era_record() {
-                Some(_) => options.sealing_keys.extend(file.sealing_key),
+            match Era::from_command(&file.command) {
+                Some(era) => {
+                    options.earlier_eras.push(era);
+                    options.sealing_keys.extend(file.sealing_key);
+                }
                 None => options.commands.push(file.command),
             }
         }

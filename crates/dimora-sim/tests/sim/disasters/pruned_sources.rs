@@ -84,6 +84,17 @@ fn uncertified_checkpoint_counts_by_a_record_or_by_the_operators_trust() -> Test
 
     let refused = plan_from_disks(Pool::new(first), &[&source], disaster.build_options());
     assert!((refused.err().unwrap().to_string()).contains("--trust-checkpoint disk"));
+    // An older source that restores, and does not lead to this one, must not hide that remedy.
+    let (newer, mut pool) = (source.fork_disk(), Pool::new(first));
+    for name in list_names(&newer, ".log").iter().rev().skip(2) {
+        newer.remove_file(name).unwrap();
+    }
+    pool.add_disk("newer", Arc::new(newer)).unwrap();
+    let refused = plan_from_disks(pool, &[&disaster.old_disks[0]], disaster.build_options());
+    let message = refused.err().unwrap().to_string();
+    assert!(message.contains("cannot start from newer"), "{message}");
+    assert!(message.contains("--trust-checkpoint newer"), "{message}");
+
     let sign_start = |node| era.sign_start(node, &derive_test_key(Submitter::Node(node)));
     let replies = first.committee().nodes().map(sign_start).collect();
     let second = start_era(first, sign_record(&planned.0, first), replies).unwrap();
@@ -124,6 +135,28 @@ fn pruned_source_from_before_a_revocation_resumes_with_accept_revoked_keys() -> 
         plan.era.record.state_hash
     );
     install_plan(&disaster, &second, &replanned);
+    Ok(())
+}
+
+/// The intact disk is the control.
+#[test]
+fn damaged_entries_of_the_only_source_need_a_waiver() -> TestResult {
+    let (disaster, disk) = prune_current_disk()?;
+    for is_damaged in [false, true] {
+        for name in ["history", "history.copy"]
+            .into_iter()
+            .filter(|_| is_damaged)
+        {
+            let file = disk.open_file(name).unwrap();
+            file.write_at(file.get_size().unwrap() / 2, &[0x55; 16])
+                .unwrap();
+        }
+        let mut pool = Pool::new(disaster.simulation.cluster());
+        pool.add_disk("only", Arc::new(disk.fork_disk())).unwrap();
+        let error = plan_from_disks(pool, &[], disaster.build_options()).err();
+        let is_refused = error.is_some_and(|it| it.to_string().contains("damaged account entries"));
+        assert_eq!(is_refused, is_damaged);
+    }
     Ok(())
 }
 
@@ -206,5 +239,24 @@ fn node_that_installs_a_pruned_base_confirms_the_headers_of_its_blocks() {
     assert!(
         header.unwrap().is_some(),
         "the node cannot renew a receipt of a block that it holds"
+    );
+}
+
+/// A known issue: no node executes the intact blocks before a gap.
+#[test]
+#[should_panic(expected = "the entries before the gap are lost")]
+fn base_with_a_gap_keeps_the_entries_of_its_first_blocks() {
+    let mut disaster = Disaster::run_with_options(0, 4, 0, Mix::Transfers).unwrap();
+    let disk = disaster.choose_current_disks(1).remove(0);
+    disk.remove_file(&list_names(&disk, ".log")[1]).unwrap();
+    let cluster = disaster.simulation.cluster();
+    let (_, base) =
+        plan_from_disks(Pool::new(cluster), &[&disk], disaster.build_options()).unwrap();
+    let copy = SurvivingCopy::open(Arc::new(base), cluster).unwrap();
+    let coverage = copy.read_coverage().unwrap();
+    assert!(coverage.blocks.contains(1));
+    assert!(
+        coverage.entries.contains(1),
+        "the entries before the gap are lost"
     );
 }

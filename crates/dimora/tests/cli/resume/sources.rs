@@ -242,3 +242,28 @@ fn node_whose_key_has_changed_in_the_era_installs_late() {
     let _node = NodeProcess::spawn(&cluster, 0);
     (cluster.run(&format!("status --wait 2m {CLUSTER}"))).expect_code(0);
 }
+
+#[test]
+fn node_that_has_missed_an_era_confirms_the_next_record() {
+    let cluster = Fixture::start_cluster(4);
+    let old_file = cluster.read_file("cluster.toml");
+    create_backup(&cluster);
+    send_transfer(&cluster, 1);
+    cluster.get_balance(2);
+    remove_directories(&cluster, &DATA_DIRECTORIES[1..]);
+    run_plan(&cluster, "backup --last-command 0").expect_code(0);
+    start_era(&cluster, &[1, 2, 3], "");
+    fs::rename(
+        cluster.get_path("record.json"),
+        cluster.get_path("era-1.json"),
+    )
+    .unwrap();
+    let arguments = "backup --last-command 1 --command era-1.json";
+    let new_file = cluster.read_file("cluster.toml");
+    cluster.write_file("cluster.toml", &old_file);
+    run_plan(&cluster, arguments).expect_error(2, "the cluster file lacks era 1");
+
+    cluster.write_file("cluster.toml", &new_file);
+    run_plan(&cluster, arguments).expect_code(0);
+    start_era(&cluster, &[0, 1, 2], "");
+}
