@@ -4,6 +4,7 @@
 //! count never change, so they are fetched unordered, and f+1 nodes must send the same page. The
 //! reader also checks that the sequence numbers have no gap and that the balances add up.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use dimora_types::{
@@ -282,6 +283,28 @@ impl StatementReader {
         }
         self.check_era()?;
         self.accept_page(entries)
+    }
+
+    /// Returns the entries at `indexes`, of which the first entry has 0, and keeps the position. It
+    /// returns `None` once f+1 nodes have pruned one, so it never waits for a node that may hold it.
+    pub async fn read_unpruned_entries(
+        &self,
+        mut indexes: Range<u64>,
+    ) -> Result<Option<Vec<AccountEntry>>, ClientError> {
+        let mut entries = Vec::new();
+        while !indexes.is_empty() {
+            let page = (self.history).fetch_first_entries(indexes.clone(), PruningQuorum::Weak);
+            let page = page.await;
+            self.check_era()?;
+            let mut page = match page {
+                Ok(Some(page)) => page,
+                Err(error) if !error.is_pruned() => return Err(error),
+                _ => return Ok(None),
+            };
+            indexes.start += page.len() as u64;
+            entries.append(&mut page);
+        }
+        Ok(Some(entries))
     }
 
     /// A resumption that has removed the statement's block uses its entries' numbers again.

@@ -54,7 +54,7 @@ pub async fn find_entries(
         }
         // The latest spans come last.
         let round = spans.split_off(spans.len().saturating_sub(MAX_CONCURRENT_PAGE_COUNT));
-        let reads = (round.into_iter()).map(|it| split_span(statement.clone(), it, page_length));
+        let reads = (round.into_iter()).map(|it| split_span(&statement, it, page_length));
         for (page, parts) in try_join_all(reads).await? {
             spans.extend(parts);
             for entry in page {
@@ -79,7 +79,7 @@ struct Span {
 
 /// Returns one page of `span`, and the parts of `span` that remain.
 async fn split_span(
-    mut statement: StatementReader,
+    statement: &StatementReader,
     Span { indexes, heights }: Span,
     page_length: u64,
 ) -> Result<(Vec<AccountEntry>, Vec<Span>), ClientError> {
@@ -87,15 +87,10 @@ async fn split_span(
     let later_count = statement.account().entry_count - indexes.end;
     let end = indexes.end - later_count.min((indexes.end - indexes.start) / 2);
     let start = end.saturating_sub(page_length).max(indexes.start);
-    statement.seek_after_current_entry(start)?;
-    let page = match statement.read_page((end - start) as usize).await {
-        Ok(page) => page.entries,
+    let Some(page) = statement.read_unpruned_entries(start..end).await? else {
         // Pruning takes the oldest entries, and may end inside the page.
-        Err(error) if error.is_pruned() => {
-            let indexes = start.midpoint(end + 1)..indexes.end;
-            return Ok((Vec::new(), vec![Span { indexes, heights }]));
-        }
-        Err(error) => return Err(error),
+        let indexes = start.midpoint(end + 1)..indexes.end;
+        return Ok((Vec::new(), vec![Span { indexes, heights }]));
     };
     let first_height = page.first().map_or(heights.start, |entry| entry.height);
     let last_height = page.last().map_or(first_height, |entry| entry.height);
@@ -122,7 +117,7 @@ pub async fn find_recent_reservations(
         let mut reads = Vec::new();
         for statement in &statements {
             let indexes = round * page_count..(round + 1) * page_count;
-            reads.extend(indexes.map(|index| read_page_from_end(statement.clone(), index)));
+            reads.extend(indexes.map(|index| read_page_from_end(statement, index)));
         }
         let pages = try_join_all(reads).await?;
         entries.extend(pages.into_iter().flatten().filter(|entry| {
@@ -138,18 +133,12 @@ pub async fn find_recent_reservations(
 
 /// The last page has the `index` 0. A page that is pruned, or before the first entry, is empty.
 async fn read_page_from_end(
-    mut statement: StatementReader,
+    statement: &StatementReader,
     index: u64,
 ) -> Result<Vec<AccountEntry>, ClientError> {
     let page_length = MAX_PAGE_ENTRY_COUNT as u64;
     let end = (statement.account().entry_count).saturating_sub(index * page_length);
     let start = end.saturating_sub(page_length);
-    if start == end {
-        return Ok(Vec::new());
-    }
-    statement.seek_after_current_entry(start)?;
-    match statement.read_page((end - start) as usize).await {
-        Err(error) if error.is_pruned() => Ok(Vec::new()),
-        result => Ok(result?.entries),
-    }
+    let page = statement.read_unpruned_entries(start..end).await?;
+    Ok(page.unwrap_or_default())
 }

@@ -225,10 +225,21 @@ async fn load_reservations(
     let mut entries = find_recent_reservations(client, &keys).await?;
     let window_start = read_wall_clock().saturating_sub(cluster.id_window());
     entries.retain(|entry| entry.time > window_start);
-    for resolved in resolve_entries(banks, entries, std::convert::identity).await? {
+    let resolved_entries = resolve_entries(banks, entries, std::convert::identity).await;
+    for resolved in skip_without_secret(resolved_entries)? {
         delivered.record_entry(&resolved, &cluster);
     }
     Ok(())
+}
+
+/// A gateway without the details secret compares no identifiers, and still gives statuses.
+fn skip_without_secret<T>(result: Result<Vec<T>, ClientError>) -> Result<Vec<T>, ClientError> {
+    match result {
+        Err(ClientError::DetailsKeyMissing { .. } | ClientError::DetailsSecretFile { .. }) => {
+            Ok(Vec::new())
+        }
+        result => result,
+    }
 }
 
 async fn run_reads(
@@ -258,7 +269,7 @@ async fn check_identifiers(
             let key = get_transfer_key(&resolved.entry, own_bank);
             (key, OriginalPayment::from_entry(&resolved))
         });
-        payments.extend(pairs.await?);
+        payments.extend(skip_without_secret(pairs.await)?);
     }
     for item in items.iter_mut().filter(|it| it.entry_height.is_some()) {
         if let Some(payment) = payments.get(&Some(item.get_original_key(own_bank))) {

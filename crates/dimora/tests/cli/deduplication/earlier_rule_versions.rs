@@ -6,7 +6,7 @@ use dimora_gateway::time::format_time;
 use dimora_types::{Amount, BankId, Currency, Transfer};
 
 use crate::deduplication::repeats::build_message;
-use crate::deduplication::similar_ids::{build_file, import_rows};
+use crate::deduplication::similar_ids::{build_file, import_ambiguous_rows, import_rows};
 use crate::fixture::Fixture;
 use crate::gateway::answers::{create_client, read_key};
 use crate::gateway::fixture::{Gateway, read_body};
@@ -118,7 +118,7 @@ fn id_in_a_spelling_that_is_looked_up_is_not_paid_again() {
     }
     import_rows(&fixture, &[("01/01/27", 1)]).expect_error(2, "is a date");
     send_without_checks(&fixture, &[("1/02/2027", 20)]);
-    import_rows(&fixture, &[("2/01/2027", 20)]).expect_code(0);
+    import_ambiguous_rows(&fixture, &[("2/01/2027", 20)]).expect_code(0);
 }
 
 #[test]

@@ -5,15 +5,14 @@ use dimora_gateway::import::derive_text_id;
 use dimora_types::{Amount, BankId, Currency, Transfer};
 use serde_json::json;
 
-use crate::deduplication::similar_ids::build_file;
+use crate::deduplication::similar_ids::{build_file, import_with_options};
 use crate::fixture::{Fixture, Run};
 use crate::gateway::answers::{create_client, read_key};
 use crate::iso20022::fixture::*;
 
 fn import_ids(fixture: &Fixture, ids: &[&str], options: &str) -> Run {
     let rows: Vec<_> = ids.iter().map(|id| (*id, 1)).collect();
-    fixture.write_file("rows.csv", &build_file(&rows));
-    fixture.run_as_bank(1, &format!("transfer import rows.csv {options}"))
+    import_with_options(fixture, &rows, options)
 }
 
 #[test]

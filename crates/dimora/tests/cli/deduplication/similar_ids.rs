@@ -16,10 +16,18 @@ pub fn build_file(rows: &[(&str, u32)]) -> String {
 }
 
 pub fn import_rows(fixture: &Fixture, rows: &[(&str, u32)]) -> Run {
+    import_with_options(fixture, rows, "")
+}
+
+pub fn import_ambiguous_rows(fixture: &Fixture, rows: &[(&str, u32)]) -> Run {
+    import_with_options(fixture, rows, "--allow-ambiguous-ids")
+}
+
+pub fn import_with_options(fixture: &Fixture, rows: &[(&str, u32)], options: &str) -> Run {
     fixture.write_file("rows.csv", &build_file(rows));
     fixture.run_as_bank(
         1,
-        "transfer import rows.csv --timeout 60s --allow-ambiguous-ids",
+        &format!("transfer import rows.csv --timeout 60s {options}"),
     )
 }
 
@@ -85,7 +93,7 @@ fn id_in_any_spelling_of_a_spreadsheet_is_not_paid_again() {
     let (originals, saved): (Vec<_>, Vec<_>) = (pairs.into_iter().zip(1..))
         .map(|((original, saved), amount)| ((original, amount), (saved, amount)))
         .unzip();
-    import_rows(&fixture, &originals).expect_code(0);
+    import_ambiguous_rows(&fixture, &originals).expect_code(0);
     for _ in 0..2 {
         let report = import_rows(&fixture, &saved).expect_json(4);
         assert_eq!(list_reasons(&report), ["similar_id"; 12]);
@@ -117,11 +125,11 @@ fn rewritten_id_of_a_rejected_row_has_its_rejection() {
 #[test]
 fn spellings_in_one_file_or_bulk_request_are_distinct_payments() {
     let fixture = Fixture::start_cluster(4);
-    import_rows(&fixture, &[("5.90", 1)]).expect_code(0);
+    import_ambiguous_rows(&fixture, &[("5.90", 1)]).expect_code(0);
     let file = build_file(&[("5.90", 1)]) + "5.9,DIMOZZ02,1.00,EUR\n";
     fixture.write_file("resumed.csv", &file);
     (fixture.run_as_bank(1, "transfer import resumed.csv --allow-ambiguous-ids")).expect_code(0);
-    import_rows(&fixture, &[("INV-1", 10), ("2027-01-05", 10)]).expect_code(0);
+    import_ambiguous_rows(&fixture, &[("INV-1", 10), ("2027-01-05", 10)]).expect_code(0);
     let bulk = json!({ "transfers": (["08", "8", "008"].map(build_body)) });
     let report = Gateway::start(&fixture, 1).post_json("/v1/bulk-transfers", &bulk, 200);
     assert_eq!(list_reasons(&report), ["settled"; 3]);
@@ -258,7 +266,21 @@ fn file_is_not_paid_again_in_another_encoding() {
 #[should_panic(expected = "a new id was taken for a repeat")]
 fn new_id_that_is_another_spelling_of_a_paid_one_is_paid() {
     let fixture = Fixture::start_cluster(4);
-    import_rows(&fixture, &[("5.10", 1)]).expect_code(0);
-    let run = import_rows(&fixture, &[("5.1", 1)]);
+    import_ambiguous_rows(&fixture, &[("5.10", 1)]).expect_code(0);
+    let run = import_ambiguous_rows(&fixture, &[("5.1", 1)]);
     assert!(run.code == 0, "a new id was taken for a repeat");
+}
+
+/// Release 0.3.0 has paid such ids, as does `--allow-ambiguous-ids`. The rewrite is an ordinary id.
+#[test]
+#[should_panic(expected = "a serial number has paid again")]
+fn paid_id_that_becomes_a_serial_number_is_not_paid_again() {
+    let fixture = Fixture::start_cluster(4);
+    import_ambiguous_rows(&fixture, &[("JAN-1", 1)]).expect_code(0);
+    import_rows(&fixture, &[("46388", 1)]);
+    assert_eq!(
+        fixture.get_balance(2),
+        "1000001.00",
+        "a serial number has paid again"
+    );
 }

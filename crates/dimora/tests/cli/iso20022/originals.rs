@@ -2,12 +2,17 @@
 
 use dimora_client::read_wall_clock;
 use dimora_gateway::time::format_time;
+use rustix::process::Signal;
 use serde_json::json;
 
+use crate::administration::commands::execute_command;
 use crate::fixture::{Fixture, format_id, wait_until};
 use crate::gateway::fixture::Gateway;
 use crate::import::dates::start_cluster_with_short_id_window;
 use crate::iso20022::fixture::*;
+use crate::storage::retention::{
+    send_payment, start_cluster_with_pruning_nodes, wait_until_pruned,
+};
 
 fn build_answer(id: &str, original: &str) -> String {
     build_recall_answer(&format!(
@@ -124,6 +129,33 @@ fn answers_may_quote_the_recall_of_a_payment_without_identifiers() {
     ] {
         assert_eq!(payee.send_transaction(&message), expected, "{message}");
     }
+}
+
+#[test]
+fn original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned() {
+    let fixture = start_cluster_with_pruning_nodes(2);
+    let [payer, payee] = start_gateways(&fixture);
+    let payment = build_pacs008(&build_payment(1, PAYEE, ""));
+    assert_eq!(payer.send_transaction(&payment), "ACSC");
+    let original = format!("<OrgnlEndToEndId>E1</OrgnlEndToEndId>{}", format_uetr(1));
+    let request = build_status_request(&original);
+
+    (fixture.run_as_bank(1, "account details-key --rotate")).expect_code(0);
+    let options = "--key banks/bank-1.key --details-secret absent.secret";
+    let without_secret = Gateway::start_with_options(&fixture, options);
+    assert_eq!(without_secret.send_transaction(&request), "ACSC");
+
+    // Then only node 2 has the payment's block.
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
+    let height = send_payment(&fixture);
+    (0..2).for_each(|node| wait_until_pruned(&fixture, node, height));
+    fixture.signal_node(3, Signal::KILL);
+    // The other nodes may first have to replace a master.
+    send_payment(&fixture);
+    assert_eq!(payer.send_transaction(&request), "ACSC");
+    let original = original + &build_agent("InstdAgt", PAYER);
+    let message = build_return("R1", &original, "1");
+    assert_eq!(payee.send_transaction(&message), "ACSC");
 }
 
 #[test]

@@ -9,9 +9,14 @@ use crate::fixture::{Fixture, wait_until};
 const PRUNING_TABLE: &str = "\n[storage]\nprune = true\nlocal_log_mib = 0\nsegment_kib = 4\ncheckpoint_operation_count = 2\n";
 
 pub fn start_pruning_cluster() -> Fixture {
+    start_cluster_with_pruning_nodes(4)
+}
+
+/// Only the first `pruning_node_count` of its 4 nodes prune.
+pub fn start_cluster_with_pruning_nodes(pruning_node_count: u8) -> Fixture {
     let fixture = Fixture::start_cluster(4);
     fixture.run("local stop --dir .").expect_code(0);
-    for node in 0..4 {
+    for node in 0..pruning_node_count {
         let name = format!("node-{node}/node.toml");
         fixture.write_file(&name, &(fixture.read_file(&name) + PRUNING_TABLE));
     }
