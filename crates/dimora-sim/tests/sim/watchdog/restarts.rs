@@ -119,6 +119,22 @@ fn primary_that_starts_late_after_a_restart_stays() -> TestResult {
     Ok(())
 }
 
+/// A quorum votes 0.9 s after the start, and the primary then gets 3.75 s to connect.
+#[test]
+#[should_panic(expected = "a correct primary that starts late is replaced")]
+fn primary_that_starts_5_s_late_after_a_restart_stays() {
+    let is_replaced = |start_delay| {
+        let (simulation, _) =
+            restart_with_late_primary(4, CrashKind::Kill, start_delay, None).unwrap();
+        list_rules(&simulation)[1..].contains(&Some(Rule::Unreachable))
+    };
+    assert!(!is_replaced(from_s(4)), "the control ends a view");
+    assert!(
+        !is_replaced(from_s(5)),
+        "a correct primary that starts late is replaced in the cooldown"
+    );
+}
+
 /// The restarted voters have no excess latency, and refuse the proposals that the slow syncs have delayed.
 #[test]
 fn voters_that_restart_after_slow_syncs_replace_no_primary() -> TestResult {

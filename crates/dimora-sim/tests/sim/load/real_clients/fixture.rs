@@ -96,14 +96,19 @@ pub fn count_receipts(simulation: &Simulation, period: Range<Duration>) -> usize
     (completions.filter(|it| period.contains(&it.completed_at))).count()
 }
 
-/// Requires that at most 2% of the ordered requests repeat an earlier one.
-pub fn check_duplicates(simulation: &Simulation) {
+/// Returns the percentage of the ordered requests that repeat an earlier one.
+pub fn compute_duplicate_percent(simulation: &Simulation) -> f64 {
     let requests = simulation.history().blocks().flat_map(|it| it.requests());
     let mut digests: Vec<_> = requests.map(|request| request.digest()).collect();
     let ordered_count = digests.len();
     digests.sort_unstable();
     digests.dedup();
-    let percent = 100.0 * (1.0 - digests.len() as f64 / ordered_count as f64);
+    100.0 * (1.0 - digests.len() as f64 / ordered_count as f64)
+}
+
+/// Requires that at most 2% of the ordered requests repeat an earlier one.
+pub fn check_duplicates(simulation: &Simulation) {
+    let percent = compute_duplicate_percent(simulation);
     assert!(
         percent <= 2.0,
         "{percent:.1}% of the ordered requests are duplicates"

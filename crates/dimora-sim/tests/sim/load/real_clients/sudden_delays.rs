@@ -1,6 +1,10 @@
 //! Certificates that are suddenly late, although the nodes can carry the load.
 
-use dimora_sim::{Fault, LinkConditions, RealBanks, Simulation, SimulationConfig, Violation};
+use std::time::Duration;
+
+use dimora_sim::{
+    CrashKind, Fault, LinkConditions, Load, RealBanks, Simulation, SimulationConfig, Violation,
+};
 use dimora_types::NodeId;
 
 use super::fixture::{SMALL_BANKS, start_banks, start_zipf_load};
@@ -80,4 +84,51 @@ fn pause_of_half_of_the_nodes_fails_no_request() -> TestResult {
         assert!(wait < duration + from_s(1), "{duration:?}: {wait:?}");
     }
     Ok(())
+}
+
+/// Three nodes are 10 ms apart, and one of them crashes, so certificates need the node at `far_rtt_ms`.
+/// Returns the longest wait of a busy bank from 3 s after the crash on. The lanes' budget, which sets their least
+/// rate, and the bank's requests are 1/10 of the real ones.
+fn measure_wait_after_follower_crash(far_rtt_ms: u64) -> Result<Duration, Violation> {
+    let mut config = SimulationConfig::new(1, NODES.len()).with_interval(from_ms(10));
+    config.topology.rtt_ms = vec![
+        vec![2, 10, 10, far_rtt_ms],
+        vec![10, 2, 10, far_rtt_ms],
+        vec![10, 10, 2, far_rtt_ms],
+        vec![far_rtt_ms, far_rtt_ms, far_rtt_ms, 2],
+    ];
+    config.consensus.lane_budget_bytes /= 10;
+    config.real_banks = Some(RealBanks::default());
+    let mut simulation = Simulation::new(config);
+    simulation.check_progress(from_s(5))?;
+    simulation.start_load(Load::new(100.0));
+    simulation.run_for(from_s(3))?;
+    simulation.start_load(Load {
+        payers: Some(1..=1),
+        size: 100..=100,
+        ..Load::new(100.0)
+    });
+    simulation.run_for(from_s(1))?;
+    simulation.crash_node(NODES[2], CrashKind::Kill);
+    let start = simulation.now() + from_s(3);
+    simulation.run_for(from_s(10))?;
+    assert_eq!(list_rules(&simulation), []);
+    Ok(simulation.get_longest_wait_since(start))
+}
+
+/// The baseline follows a route only above 300 ms, so the ack pacer takes a shorter one for a queue.
+#[test]
+#[should_panic(expected = "the follower's crash limits the busy bank")]
+fn follower_crash_beside_a_route_of_270_ms_limits_no_busy_bank() {
+    let max_wait = from_ms(1300);
+    let control_wait = measure_wait_after_follower_crash(330).unwrap();
+    assert!(
+        control_wait < max_wait,
+        "the control waits {control_wait:?}"
+    );
+    let wait = measure_wait_after_follower_crash(270).unwrap();
+    assert!(
+        wait < max_wait,
+        "the follower's crash limits the busy bank: it waits {wait:?}"
+    );
 }
