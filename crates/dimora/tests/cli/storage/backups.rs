@@ -207,16 +207,8 @@ fn a_restore_takes_the_newer_keys_from_the_running_nodes() {
 }
 
 /// Every certificate but the first becomes a sender record that no request uses.
-#[test]
-fn blocks_without_a_certificate_count_only_as_uncertified() {
-    let fixture = copy_fixture();
+fn remove_later_certificates(fixture: &Fixture) {
     let path = fixture.get_path("backup-before-key-change/segment-000000000001.log");
-    let verify = || {
-        let arguments = "verify ledger backup-before-key-change --json";
-        let run = fixture.run(&format!("{arguments} --cluster cluster-genesis.toml"));
-        run.expect_json(0)
-    };
-    let whole = verify();
     let (mut bytes, mut start) = (fs::read(&path).unwrap(), FILE_HEADER_BYTES);
     let mut certificate_count = 0;
     while start < bytes.len() {
@@ -230,6 +222,38 @@ fn blocks_without_a_certificate_count_only_as_uncertified() {
         start = end;
     }
     fs::write(&path, bytes).unwrap();
+}
+
+/// A node that crashes between a block and its certificate leaves such a log, and the banks may have receipts.
+#[test]
+#[should_panic(expected = "the report omits saved transfers")]
+fn report_of_a_directory_lists_the_transfers_of_blocks_without_a_certificate() {
+    let fixture = copy_fixture();
+    let count_transfers = || {
+        let arguments = "ledger transfers --data backup-before-key-change --json";
+        let run = fixture.run(&format!("{arguments} --cluster cluster-genesis.toml"));
+        run.expect_json(0)["transfers"].as_array().unwrap().len()
+    };
+    let expected_count = count_transfers();
+    assert!(expected_count > 0, "the control lists no transfer");
+    remove_later_certificates(&fixture);
+    let transfer_count = count_transfers();
+    assert!(
+        transfer_count >= expected_count,
+        "the report omits saved transfers: it lists {transfer_count} of {expected_count}"
+    );
+}
+
+#[test]
+fn blocks_without_a_certificate_count_only_as_uncertified() {
+    let fixture = copy_fixture();
+    let verify = || {
+        let arguments = "verify ledger backup-before-key-change --json";
+        let run = fixture.run(&format!("{arguments} --cluster cluster-genesis.toml"));
+        run.expect_json(0)
+    };
+    let whole = verify();
+    remove_later_certificates(&fixture);
     let report = verify();
     for (name, uncertified_name) in [
         ("last_height", "uncertified_block_count"),
