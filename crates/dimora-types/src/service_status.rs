@@ -73,6 +73,8 @@ impl ServiceStatus {
             refused_per_s,
             ..
         } = self;
-        format!("banks wait up to {max_wait_ms} ms, and {refused_per_s} requests/s are refused")
+        format!(
+            "admitted requests wait up to {max_wait_ms} ms, and {refused_per_s} requests/s are refused"
+        )
     }
 }

@@ -331,3 +331,55 @@ fn discount_idle_voters(status: &mut ReplicaStatus) {
     // that is a stall.
     status.voting_node_count = status.voting_node_count.max(status.quorum);
 }
+
+#[cfg(test)]
+mod tests {
+    use dimora_ledger::testing::build_test_status;
+    use dimora_types::Timestamp;
+
+    use super::*;
+    use crate::monitor::health::{Health, HealthState};
+
+    fn build_status(voting_node_count: u32) -> ReplicaStatus {
+        let node = NodeStatus {
+            role: Some(Role::Voting),
+            block_height: 1,
+            lane_bytes: 0,
+            invalid_message_count: 0,
+            service: None,
+        };
+        ReplicaStatus {
+            role: Role::Voting,
+            block_height: 1,
+            voting_node_count,
+            quorum: 3,
+            nodes: vec![node; 4],
+            ..build_test_status(NodeId(0), Timestamp(0))
+        }
+    }
+
+    /// Returns the verdict 100 ms after a quorum has returned, before its first block.
+    fn assess_after_outage(outage_duration: Duration) -> HealthState {
+        let (monitor, start) = (ServiceMonitor::new(), Instant::now());
+        monitor.0.lock().activity = Activity::new(start);
+        monitor.record_core_report(&build_status(4), true, start);
+        let outage_end = start + outage_duration;
+        monitor.record_core_report(&build_status(2), false, outage_end);
+        let (mut status, now) = (build_status(4), outage_end + Duration::from_millis(100));
+        monitor.record_core_report(&status, true, now);
+        monitor.complete_status(&mut status, true, now);
+        Health::assess(&status).state
+    }
+
+    /// The age of the last block includes the time without a quorum.
+    #[test]
+    #[should_panic(expected = "a recovery shows as a stall")]
+    fn quorum_that_has_just_returned_is_no_stall() {
+        assert_eq!(
+            assess_after_outage(Duration::from_secs(2)),
+            HealthState::Flowing
+        );
+        let state = assess_after_outage(Duration::from_secs(17));
+        assert!(state != HealthState::Stalled, "a recovery shows as a stall");
+    }
+}

@@ -95,7 +95,7 @@ fn render_plots(report: &Report) -> String {
             "Transfers per second",
             vec![
                 build_series("saved", &|it| Some(it.saved as f64)),
-                build_series("refused", &|it| Some(it.refused as f64)),
+                build_series("failed as overloaded", &|it| Some(it.refused as f64)),
             ],
         ),
         (

@@ -221,8 +221,9 @@ fn refusals_or_a_long_wait_at_one_node_are_a_delay() {
             }
         });
         assert_eq!(report.state, LedgerState::Delayed);
-        let expected =
-            format!("node 6: banks wait up to {max_wait_ms} ms, and {refused_per_s} requests/s");
+        let expected = format!(
+            "node 6: admitted requests wait up to {max_wait_ms} ms, and {refused_per_s} requests/s"
+        );
         assert!(report.to_string().contains(&expected), "{report}");
     }
 }
