@@ -4,6 +4,7 @@ import itertools
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 
+from .check_accounts import list_expiries
 from .check_stream import list_entry_rows
 from .check_timing import SavedHeights
 from .history import History, Json, Key, Outcome, Violation, parse_amount, parse_time_ms
@@ -72,9 +73,15 @@ def replay_stream(history: History) -> Iterator[Violation]:
     reports = deque(
         sorted((it.content for it in history.reports), key=lambda it: it["height"])
     )
+    expired_keys: dict[int, list[Key]] = defaultdict(list)
+    for bank, expiries in list_expiries(history).items():
+        for height, transfer_id in expiries:
+            expired_keys[height].append((bank, transfer_id))
     for row in history.outcomes:
         while reports and reports[0]["height"] < row.height:
             yield from check_positions(reports.popleft(), model)
+        for key in expired_keys.pop(row.height, []):
+            model.free_cover(key)
         if row.kind in ("transfer", "notice"):
             chain_index = chain_indices.get((row.payer, row.id), 0)
             yield from check_transfer(row, model, failed_amounts[chain_index])

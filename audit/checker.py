@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from .check_accounts import Account, check_accounts
+from .check_accounts import Account, check_accounts, list_expiries
 from .check_messages import check_messages
 from .check_observations import check_observations
 from .check_reports import check_reports
@@ -25,8 +25,9 @@ def check_history(history: History) -> Iterator[Violation]:
     yield from check_observations(history)
     yield from check_cursor_refusals(history)
     history = discard_rolled_back_answers(history)
+    expiries = list_expiries(history)
     accounts = {
-        bank: Account(opening, history.statements[bank])
+        bank: Account(opening, history.statements[bank], expiries[bank])
         for bank, opening in history.opening_reads.items()
     }
     keys = group_by_key(history)

@@ -20,6 +20,7 @@ class Model:
     suspended_banks: set[str] = field(default_factory=set)
     latest_outcomes: dict[Key, Outcome] = field(default_factory=dict)
     returned_amounts: Counter[Key] = field(default_factory=Counter)
+    reserved_amounts: dict[Key, int] = field(default_factory=dict)
 
     def get_available(self, bank: str) -> int:
         return self.positions[bank]["balance"] - self.positions[bank]["reserved"]
@@ -48,13 +49,16 @@ class Model:
         has_cover = self.get_available(row.payer) >= earlier_amount + row.amount
         return [*reasons, None if has_cover else "insufficient_funds"]
 
+    def free_cover(self, key: Key) -> None:
+        """Does nothing unless `key` is a reservation that still holds cover."""
+        self.positions[key[0]]["reserved"] -= self.reserved_amounts.pop(key, 0)
+
     def apply_transfer(self, row: Outcome) -> None:
         payer, payee = self.positions[row.payer], self.positions[row.payee]
-        previous = self.latest_outcomes.get((row.payer, row.id))
         self.latest_outcomes[row.payer, row.id] = row
-        if previous and previous.status == "pending":
-            payer["reserved"] -= row.amount
+        self.free_cover((row.payer, row.id))
         if row.status == "pending":
+            self.reserved_amounts[row.payer, row.id] = row.amount
             payer["reserved"] += row.amount
         elif row.status == "settled" and row.amount:
             payer.update(balance=-row.amount, debits=row.amount, debit_count=1)

@@ -8,9 +8,10 @@ from typing import Any
 
 from .check_imports import Import, check_debits, check_imports
 from .check_offline import compare_ledgers, is_evidence_required
+from .check_reports import replay_stream
 from .check_testbed import Row, check_rows
 from .checker import check_history
-from .history import Call, Entry, Fault, History, Read, Transfer
+from .history import Call, Entry, Fault, History, Outcome, Read, Transfer
 
 PAID = Transfer("a", "paid", "b", 60, "")
 UNCOVERED = Transfer("a", "uncovered", "b", 50, "")
@@ -64,6 +65,33 @@ def build_history() -> History:
     return history
 
 
+def build_late_release_history(
+    expires_at_ms: int, amount: int, reserved: int
+) -> History:
+    """Bank a reserves 60 of 100, then pays `amount` and reads `reserved` in block 3, before the release."""
+    history = History()
+    reservation = RESERVED._replace(amount=60, expires_at_ms=expires_at_ms)
+    payment = PAID._replace(amount=amount)
+    history.calls = [
+        Call(reservation, "submit", 2, 2.5, "pending", None, 2, False),
+        Call(payment, "submit", 3, 3.5, "settled", None, 3, False),
+    ]
+    history.reads = [Read("a", 3, 3.5, 3, 100 - amount, reserved, 0, 2)]
+    for bank, other, direction, balance in (
+        ("a", "b", "debit", 100 - amount),
+        ("b", "a", "credit", 100 + amount),
+    ):
+        history.opening_reads[bank] = Read(bank, 1, 1.5, 1, 100, 0, 0, 0)
+        reserved_details = (direction, reservation.id, other, 60)
+        paid_details = (direction, payment.id, other, amount)
+        history.statements[bank] = [
+            Entry(1, 2, 2000, "reservation", *reserved_details, 100, ""),
+            Entry(2, 3, 3000, "transfer", *paid_details, balance, ""),
+            Entry(3, 4, 4000, "release", *reserved_details, balance, ""),
+        ]
+    return history
+
+
 def build_rows() -> list[Row]:
     return [
         Row(1, "x", 1, 1.5, "settled", 1, 0, "transfer", "", 2, 60, 1, False),
@@ -94,6 +122,38 @@ class CheckerTest(unittest.TestCase):
     def test_correct_histories_pass(self) -> None:
         self.assertEqual(list(check_history(build_history())), [])
         self.assertEqual(list(check_rows(build_rows(), {1: 100, 2: 100}, True)), [])
+
+    def test_reservation_holds_cover_until_its_expiry_and_not_its_release(self) -> None:
+        for expires_at_ms, amount, reserved, expected_rules in (
+            (3000, 100, 0, set()),
+            (3000, 101, 0, {"overdraft"}),
+            (3000, 100, 60, {"wrong_read"}),
+            (3001, 100, 0, {"overdraft", "wrong_read"}),
+            (3001, 40, 60, set()),
+        ):
+            history = build_late_release_history(expires_at_ms, amount, reserved)
+            rules = {violation.rule for violation in check_history(history)}
+            self.assertEqual(rules, expected_rules, (expires_at_ms, amount, reserved))
+
+    def test_stream_frees_the_cover_of_a_reservation_at_its_expiry(self) -> None:
+        for expires_at_ms, amount, violation_count in (
+            (3000, 100, 0),
+            (3000, 101, 1),
+            (3001, 100, 1),
+        ):
+            history = build_late_release_history(expires_at_ms, amount, 0)
+            history.genesis_balances = {"a": 100, "b": 100}
+            history.outcomes = [
+                Outcome(height, height * 1000, "transfer", name, "a", "b", *result)
+                for height, name, result in (
+                    (2, RESERVED.id, (60, "pending", None)),
+                    (3, PAID.id, (amount, "settled", None)),
+                    (4, RESERVED.id, (60, "rejected", "expired")),
+                    (4, UNCOVERED.id, (50, "rejected", "insufficient_funds")),
+                )
+            ]
+            rules = [violation.rule for violation in replay_stream(history)]
+            self.assertEqual(rules, ["outcome_breaks_rules"] * violation_count)
 
     def test_altered_record_is_detected(self) -> None:
         cases: list[tuple[str, str, int, dict[str, Any]]] = [

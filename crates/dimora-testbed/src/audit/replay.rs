@@ -18,7 +18,7 @@ use dimora_types::{Block, Digest, Evidence, Height, TransferKey, TransferRecord,
 use rayon::prelude::*;
 
 use super::apply_evidence;
-use crate::checker::{Account, Entry, LedgerImage, ViolationKind, Violations};
+use crate::checker::{Account, LedgerImage, ViolationKind, Violations};
 use crate::deployment::Deployment;
 use crate::history::AccountSnapshot;
 use crate::terms::ViewLog;
@@ -98,7 +98,7 @@ impl LedgerStore for ReplayStore {
     fn append_postings(&mut self, postings: &BlockPostings) {
         for (bank, entry) in postings.list_entries() {
             if let Some(account) = self.accounts.get_mut(bank.0 as usize - 1) {
-                account.entries.push(Entry::from(&entry));
+                account.push_entry(&entry);
             }
         }
     }
@@ -175,7 +175,7 @@ pub fn replay_ledger(
 ) -> Result<LedgerImage> {
     let accounts = openings.iter().map(|opening| Account {
         opening: *opening,
-        entries: Vec::new(),
+        ..Account::default()
     });
     let mut store = ReplayStore {
         accounts: accounts.collect(),

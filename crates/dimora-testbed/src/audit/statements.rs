@@ -6,7 +6,7 @@ use dimora_types::{BankId, Currency, MAX_PAGE_ENTRY_COUNT};
 use futures::{StreamExt, TryStreamExt};
 
 use super::{apply_evidence, fetch_evidence};
-use crate::checker::{Account, BalanceChange, Entry, LedgerImage, Violations};
+use crate::checker::{Account, BalanceChange, LedgerImage, Violations};
 use crate::deployment::Deployment;
 use crate::history::AccountSnapshot;
 use crate::terms::ViewLog;
@@ -55,14 +55,17 @@ pub fn read_statements(
         let mut pages = futures::stream::iter(positions.step_by(MAX_PAGE_ENTRY_COUNT))
             .map(read_page)
             .buffered(CONCURRENT_PAGE_COUNT);
-        let mut entries = Vec::new();
+        let mut account = Account {
+            opening,
+            ..Account::default()
+        };
         while let Some(page) = pages.try_next().await? {
-            entries.extend(page.entries.iter().map(Entry::from));
+            page.entries.iter().for_each(|it| account.push_entry(it));
         }
-        for entry in &mut entries {
+        for entry in &mut account.entries {
             entry.counterparty = deployment.bank_offset.convert_to_rank(entry.counterparty);
         }
-        Ok(Account { opening, entries })
+        Ok(account)
     })
 }
 

@@ -1,27 +1,53 @@
 //! Recomputes each account from its entries, and compares reads and rejections with the result.
 
 use std::hash::{BuildHasher, RandomState};
-use std::ops::RangeInclusive;
 
-use dimora_types::{BankId, Direction, EntryKind, Height, RejectReason, TransferStatus};
-use foldhash::HashSet;
+use dimora_types::{
+    BankId, Direction, EntryKind, Height, RejectReason, Timestamp, TransferId, TransferStatus,
+};
+use foldhash::HashMap;
 
 use super::{Account, ViolationKind, Violations};
 use crate::history::{AccountSnapshot, ReadCall, TransferCall};
 
+/// The ledger time of each block that releases an expired reservation of any bank.
+type BlockTimes = HashMap<Height, Timestamp>;
+
+/// The opening state, and then the state after each expiry and each entry.
+struct States {
+    snapshots: Vec<AccountSnapshot>,
+    /// Each later state's height, and false for an expiry, which precedes its block's entries.
+    positions: Vec<(Height, bool)>,
+}
+
+impl States {
+    fn push_state(&mut self, position: (Height, bool), state: AccountSnapshot) {
+        self.positions.push(position);
+        self.snapshots.push(state);
+    }
+
+    /// Returns the states that the account passes through during a block, after its expiries.
+    fn get_block_states(&self, height: Height) -> &[AccountSnapshot] {
+        let first = self.positions.partition_point(|it| *it <= (height, false));
+        let count = self.positions[first..].partition_point(|it| it.0 == height);
+        &self.snapshots[first..=first + count]
+    }
+}
+
 pub(super) fn check_account(
     bank: BankId,
     account: &Account,
+    block_times: &BlockTimes,
     calls: &[&TransferCall],
     reads: &[&ReadCall],
     violations: &Violations,
 ) {
-    let states = compute_states(bank, account, violations);
+    let states = compute_states(bank, account, block_times, violations);
     for read in reads {
         let Some(height) = read.exchange.height() else {
             continue;
         };
-        let candidates = &states[get_state_indices(account, height)];
+        let candidates = states.get_block_states(height);
         if !read
             .result
             .is_some_and(|result| candidates.contains(&result))
@@ -42,7 +68,7 @@ pub(super) fn check_account(
         let Some(result) = call.result.filter(is_decision) else {
             continue;
         };
-        let candidates = &states[get_state_indices(account, result.height)];
+        let candidates = states.get_block_states(result.height);
         if candidates
             .iter()
             .all(|state| compute_available(state) >= call.amount.into())
@@ -60,30 +86,46 @@ fn compute_available(state: &AccountSnapshot) -> i128 {
     i128::from(state.balance) - i128::from(state.reserved)
 }
 
-/// Returns the indices of the states that the account passes through during a block.
-fn get_state_indices(account: &Account, height: Height) -> RangeInclusive<usize> {
-    let first = account
-        .entries
-        .partition_point(|entry| entry.height < height);
-    first..=first + account.entries[first..].partition_point(|entry| entry.height == height)
+/// Returns the block in which each expired reservation stopped holding cover, in ascending order.
+/// Each block from that one until the `release` entry releases some reservation, so its time is known.
+fn list_expiry_heights(account: &Account, block_times: &BlockTimes) -> Vec<(Height, TransferId)> {
+    let mut heights = Vec::new();
+    for expiry in &account.expiries {
+        let is_expired = |height: &Height| block_times.get(height) >= Some(&expiry.expires_at);
+        let expired_heights = (1..=expiry.release_height).rev().take_while(is_expired);
+        heights.extend(expired_heights.last().map(|height| (height, expiry.id)));
+    }
+    heights.sort_unstable();
+    heights
 }
 
-/// Returns the opening state, and then the state after each entry.
 fn compute_states(
     bank: BankId,
     account: &Account,
+    block_times: &BlockTimes,
     violations: &Violations,
-) -> Vec<AccountSnapshot> {
+) -> States {
     let mut state = account.opening;
-    let mut states = vec![state];
-    let mut pending_ids = HashSet::default();
+    let mut states = States {
+        snapshots: vec![state],
+        positions: Vec::new(),
+    };
+    let mut expiries = list_expiry_heights(account, block_times)
+        .into_iter()
+        .peekable();
+    let mut reserved_amounts = HashMap::default();
     for entry in &account.entries {
+        while let Some((height, id)) = expiries.next_if(|it| it.0 <= entry.height) {
+            let amount = reserved_amounts.remove(&id).unwrap_or(0);
+            state.reserved = state.reserved.saturating_sub(amount);
+            states.push_state((height, false), state);
+        }
         let is_debit = entry.direction == Direction::Debit;
         state.entry_count += 1;
         if is_debit && entry.kind == EntryKind::Reservation {
-            pending_ids.insert(entry.id);
+            reserved_amounts.insert(entry.id, entry.amount);
             state.reserved = state.reserved.saturating_add(entry.amount);
-        } else if is_debit && pending_ids.remove(&entry.id) {
+        } else if is_debit && reserved_amounts.remove(&entry.id).is_some() {
             state.reserved = state.reserved.saturating_sub(entry.amount);
         }
         state.balance = match entry.kind {
@@ -96,7 +138,7 @@ fn compute_states(
             violations.add(ViolationKind::WrongBalance, description);
             state.balance = entry.balance;
         }
-        states.push(state);
+        states.push_state((entry.height, true), state);
     }
     states
 }
@@ -104,7 +146,7 @@ fn compute_states(
 /// Checks that each bank's credits are exactly the debits that name it as their payee.
 pub(super) fn check_conservation(accounts: &[Account], violations: &Violations) {
     let hasher = RandomState::new();
-    let mut differences = foldhash::HashMap::<BankId, u64>::default();
+    let mut differences = HashMap::<BankId, u64>::default();
     for (bank, account) in (1..).map(BankId).zip(accounts) {
         for entry in account
             .entries

@@ -15,7 +15,9 @@ mod violation;
 
 use std::collections::BTreeMap;
 
-use dimora_types::{AccountEntry, BankId, Digest, Direction, EntryKind, Height, TransferId};
+use dimora_types::{
+    AccountEntry, BankId, Digest, Direction, EntryKind, Height, RejectReason, Timestamp, TransferId,
+};
 
 pub use liveness::check_liveness;
 pub use violation::{ViolationKind, Violations};
@@ -46,6 +48,33 @@ pub struct Account {
     /// The state before the run.
     pub opening: AccountSnapshot,
     pub entries: Vec<Entry>,
+    /// One for each of the `entries` that releases an expired reservation of this account.
+    pub expiries: Vec<Expiry>,
+}
+
+impl Account {
+    pub fn push_entry(&mut self, entry: &AccountEntry) {
+        if entry.direction == Direction::Debit
+            && entry.extras.reject_reason == Some(RejectReason::Expired)
+            && let Some(expires_at) = entry.extras.expires_at
+        {
+            self.expiries.push(Expiry {
+                id: entry.id,
+                expires_at,
+                release_height: entry.height,
+                released_at: entry.time,
+            });
+        }
+        self.entries.push(entry.into());
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Expiry {
+    pub id: TransferId,
+    pub expires_at: Timestamp,
+    pub release_height: Height,
+    pub released_at: Timestamp,
 }
 
 /// The fields of an [`AccountEntry`] that the checker needs, in a quarter of the memory.
@@ -103,11 +132,13 @@ fn check_entries(history: &History, accounts: &[Account], violations: &Violation
         .reads
         .iter()
         .for_each(|read| reads[read.bank.0 as usize - 1].push(read));
+    let expiries = accounts.iter().flat_map(|account| &account.expiries);
+    let block_times = &(expiries.map(|it| (it.release_height, it.released_at))).collect();
     rayon::scope(|scope| {
         let banks = (1..).map(BankId).zip(accounts);
         for ((bank, account), (calls, reads)) in banks.zip(calls.into_iter().zip(reads)) {
             scope.spawn(move |_| {
-                accounts::check_account(bank, account, &calls, &reads, violations);
+                accounts::check_account(bank, account, block_times, &calls, &reads, violations);
                 transfers::check_transfers(bank, account, calls, violations);
             });
         }

@@ -50,7 +50,7 @@ impl Run {
                 accounts: vec![
                     Account {
                         opening,
-                        entries: Vec::new()
+                        ..Account::default()
                     };
                     2
                 ],
@@ -159,6 +159,49 @@ fn lost_transfer_is_detected() {
     let mut run = Run::build_correct();
     run.add_call(4, 9, 5, TransferStatus::Settled);
     assert_eq!(run.list_violations(), [LostTransfer]);
+}
+
+/// Bank 1 reserves 60 of its 70 in block 4, then pays `amount` and reads `reserved` in block 5. That block
+/// has time 5,000 and releases another reservation, and block 6 releases this one.
+#[test]
+fn reservation_holds_cover_until_its_expiry_and_not_its_release() {
+    for (expires_at_ms, amount, reserved, expected_kinds) in [
+        (5000, 70, 0, vec![]),
+        (5000, 71, 0, vec![WrongBalance]),
+        (5000, 70, 60, vec![StaleRead]),
+        (5001, 70, 60, vec![WrongBalance]),
+        (5001, 10, 0, vec![StaleRead]),
+        (5001, 10, 60, vec![]),
+    ] {
+        let mut run = Run::build_correct();
+        let reservations = [(8, 1, 5000, 5), (9, 60, expires_at_ms, 6)];
+        for (id, amount, expires_at_ms, release_height) in reservations {
+            run.add_call(4, id, amount, TransferStatus::Pending)
+                .is_two_phase = true;
+            run.add_entries(4, id, amount, EntryKind::Reservation);
+            run.ledger.accounts[0].expiries.push(Expiry {
+                id: id.into(),
+                expires_at: Timestamp(expires_at_ms),
+                release_height,
+                released_at: Timestamp(release_height * 1000),
+            });
+        }
+        run.add_entries(5, 8, 1, EntryKind::Release);
+        run.add_call(5, 10, amount, TransferStatus::Settled);
+        run.add_entries(5, 10, amount, EntryKind::Transfer);
+        run.add_entries(6, 9, 60, EntryKind::Release);
+        run.history.reads.push(ReadCall {
+            exchange: build_exchange(5),
+            result: Some(AccountSnapshot {
+                balance: 70 - amount as i64,
+                reserved,
+                entry_count: 6,
+            }),
+            ..run.history.reads[0]
+        });
+        let case = format!("expires_at_ms {expires_at_ms}, amount {amount}, reserved {reserved}");
+        assert_eq!(run.list_violations(), expected_kinds, "{case}");
+    }
 }
 
 #[test]
