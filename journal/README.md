@@ -7,6 +7,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 
 - [Open findings](open-findings.md)
 - [Where the time goes](where-the-time-goes.md)
+- [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
 - [Figures of earlier commits](figures-of-earlier-commits.md)
 - [The baseline](baseline.md)
 - [Separate machines](separate-machines.md)

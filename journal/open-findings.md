@@ -5,23 +5,18 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 
 | finding | what was tried | test |
 |---|---|---|
-| A rewritten id pays again | Guards catch 2,035 of 2,067 LibreOffice rewrites. The rest change the value and keep the form (`id-guards.md`) | `rewrite_that_changes_the_value_and_keeps_the_form_is_a_repeat` |
 | A new id resembles a rewrite | It has the bytes of one (`id-guards.md`) | `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | An id is reused within the window | Fixed if the settlement day differs. Otherwise it has the bytes of a retry (`reused-id-on-another-day.md`) | `text_id_with_only_another_creation_time_is_no_duplicate` |
-| Damage leaves a well-formed row | It has the bytes of an ordinary row (`one-reading.md`) | `unquoted_number_before_an_omitted_last_cell_is_not_paid_as_the_amount`, `amount_that_is_joined_to_the_id_of_the_next_row_is_not_paid` |
 | A route that grows by over 1 s; a key change after a slowdown | A lane keeps its steady rate up to 1 s (`send-window.md`). Hostile nodes can sway any rule that asks peers to confirm a delay | `longer_route_or_pause_refuses_nothing`, `key_change_of_a_hostile_primary_after_a_slowdown_delays_no_bank_by_5_s` |
 | An era starts again from an old cluster file | No fix exists (`resumption.md`) | `era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` |
-| A last lost command; a false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `plan_warns_of_a_missing_command_after_the_supplied_ones`, `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
+| A false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
 | A disk turns slow before a late proposal (P4); a silent successor withholds its view change beside a round trip of 9 s (P3) | Holding the backups for unproposed batches too fixed the first, and broke P3 on slow disks (`watchdog-cooldown-gaps.md`) | `voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary`, `silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time` |
 | A trickling primary in an overload; one bank's large requests; colluding entry nodes beside a large burst | `attacks-on-pacing-and-cooldown.md` | `primary_that_orders_a_twentieth_of_an_overload_delays_no_small_bank_by_6500_ms`, `overload_by_large_requests_of_one_bank_delays_no_small_bank_by_5_s`, `colluding_entry_nodes_delay_a_large_burst_no_more_than_a_small_one` |
 | Small banks beside a stall or large requests, where execution is the limit | Traced in `overload-onset.md`. A silent stall costs 5.4 s at 80% of the capacity and 6.2 s at 150%; large requests 0.8 to 1.3 s | `stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s`, `large_requests_of_one_bank_spare_small_banks_on_slow_executors` |
 | A censoring entry node just after a stall | **Worse than 2d7b256**: `audit/stall-then-censor` waits 2.6 to 3.0 s against 1.6, with a limit of 1.5. In the client's model, pongs from the stall count as congestion for 10 s, and a censored bank gets no receipt that lowers its latency. Not attempted: ask again while a request is overdue, and let a prompt pong end the report. That needs runs in an overload | `censoring_entry_nodes_after_a_stall_delay_a_bank_at_most_1500_ms` |
 | The largest bank after its site's power loss | 7.3 and 8.2 s, against 5.0 s on 7360c0b, in one run each. The simulator shows no difference between those commits (`where-the-time-goes.md`) | **none** |
-| `cooldown-pause-3s` on 8 cores (P4) | Three replacements on e0c5fa43, and one on 7628a2a4 with half the stolen time. That does not show a fix. 2d7b256 had two | the scenario |
-| Both copies of `current-era` are damaged | Not attempted. The node refuses to start | **none** |
 | Overload and outages | `two-controllers.md`, `send-window.md`, `overload-onset.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks`, `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
-| A clock far ahead blocks a resumed bank | Fixed up to 5 minutes, which is as late as a transfer executes (`bugs/fast-clock-blocks-bank.md`) | `clock_that_is_hours_ahead_does_not_block_a_resumed_bank` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
 | A conflict is `PDNG` | `BLCK` means frozen funds, and was undone (`bugs/conflict-status.md`) | `transaction_status_alone_shows_that_a_conflict_is_final` |
 | Records of 96ac404 | No replay executes such a command; the state lacks the rest (`bugs/unchecked-commands.md`) | `a_command_that_version_1_rejected_for_its_number_never_executes`, `a_colliding_reference_conflicts_with_a_version_1_record` |
@@ -32,7 +27,6 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | Copied files are trusted | A start compares the checkpoint with the log. A height without a certificate, the id index and the journal need a keyed tag (`bugs/copied-checkpoint.md`) | `a_forged_state_after_the_last_certificate_is_refused` |
 | A snapshot is forged under a stolen key | Its certificate is valid, and the nodes' answers can be forged alike (`bugs/unexecuted-header.md`) | `a_snapshot_that_is_forged_under_a_stolen_key_gives_no_header` |
 | A moved archive before a lost block | Only the hash chain proves its segments (`bugs/archive-read-errors.md`) | `a_moved_archive_is_adopted_before_a_segment_that_no_node_can_read` |
-| A second restore is refused needlessly | Not attempted: the restore does not read the archive (`bugs/restore-drops-unarchived-segments.md`) | `a_second_restore_drops_segments_that_the_archive_holds_too`, `a_second_restore_needs_no_start_after_the_first` |
 | A hostile peer restarts or slows a pruning node's rebuild | Proving the chain first fixed both, but took 24 round trips instead of 3 with no hostile peer, and was taken back (`bugs/pruning-node-never-heals.md`) | `a_forged_block_costs_the_rebuild_none_of_its_earlier_blocks`, `a_rebuild_outruns_100_blocks_per_second_at_a_round_trip_of_one_second` |
 | A restore of a pruned log lacks its oldest entries | Keeping entries whose transfers and balances fit served a forged time, and was undone. A proof needs a new file (`bugs/restore-of-a-pruned-log.md`) | `a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` |
 | A restart loop slows a recovery | Floors that outlast a restart fixed it, but were unsafe for a copy of the directory, and were undone (`bugs/recovery-after-a-restart-loop.md`) | `restarts_do_not_use_up_the_empty_batches_of_a_recovery` |
@@ -44,7 +38,6 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A bank's round trip of 2 s | Silence cannot be told from an outage within 3 s (`bugs/distant-bank-gets-no-quorum.md`) | `round_trip_beyond_the_connect_timeout_is_no_lost_quorum` |
 | A dead leader beside a round trip of 6 s | Half the wait of `unreachable` gave 30 s. Without it the limit is met, but each brief absence on slow links ends a view (`bugs/dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
 | A slow primary beside late backups | Two other measures of the lag replaced it, and correct primaries too (`bugs/slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
-| Restarts after slow syncs beside a hostile node | Two other thresholds removed the replacements, but let a hostile node end a view beside one correct node's restart. A recovering or distant peer has the same effect, and leaving out the first was not attempted (`bugs/restart-after-slow-syncs.md`) | `voters_that_restart_after_slow_syncs_beside_a_hostile_node_replace_at_most_one_primary` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bugs/slow-voter-replaces-masters.md`, `bugs/primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
 | Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bugs/waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms`, `colluding_entry_nodes_delay_a_lasting_load_no_more_than_a_burst` |
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bugs/large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bugs/slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
@@ -54,6 +47,36 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bugs/cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
 | A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bugs/flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
 | A proposal per view is kept | A bound was run, and ended liveness (`bugs/proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
+
+## Left open by the fixes of 0.4.0
+
+| finding | what was tried | test |
+|---|---|---|
+| A paid id is rewritten; a payment without a UETR comes under a new `MsgId` after the window | New ids of that kind are refused, and a guard covers the window (`bugs/convertible-id.md`, `bugs/uetr-gained-or-lost.md`) | `paid_id_that_becomes_a_serial_number_is_not_paid_again`, `transaction_without_a_uetr_keeps_its_id_in_another_message` |
+| A rewritten id is in flight while its payee's branch registers | A guard under the head office paid twice beside programs of 0.3.0 (`bugs/released-repeat-to-branch.md`). By reading | **none** |
+| A decision names only a reused `MsgId` | It has the bytes of one for the later payment (`bugs/reused-id-confirms-expired.md`) | **none** |
+| A conflict's `first_status` stays `pending` | Not attempted; it needs a ledger rule (`bugs/conflict-stays-pending.md`) | `conflict_with_a_pending_transfer_follows_its_rejection` |
+| A bulk mixes closed and open creation times | Not redating only moves the rejection (`bugs/bulk-order-after-stale-key.md`) | `bulk_call_with_a_closed_and_an_open_time_executes_in_order` |
+| Headers, outcomes and entries of a pruned ledger after a resumption or a join | Nothing that one node holds proves them (`coverage.md`, `bugs/receipts-after-a-pruned-resumption.md`) | `disasters::pruned_sources`, `node_regains_the_headers_of_its_older_blocks_after_all_peers_have_pruned_block_1`, `lost_entries_of_retained_blocks_are_not_refused_as_pruned` |
+| Rare blocks of rule version 4 have no variant | `bugs/block-with-two-results.md`, `bugs/many-superseded-guards.md` | **none** |
+| A feed waits for the rebuild after a resumption | The entry at its cursor is what detects a rollback | `feed_delivers_a_new_credit_while_the_entry_at_its_cursor_is_not_ready` |
+| Old copies count as current disks | Without a later input they have the same bytes (`bugs/old-copies-count-as-complete.md`) | `old_copies_of_disks_do_not_prove_a_plan_complete` |
+| A lag beyond seven budgets per lane (P3) | A rule against it replaced correct primaries (`lag-and-throughput.md`). Computed | **none** |
+| A starved primary; uncounted handovers; a slow primary on very slow disks | Not attempted | `primaries_that_are_starved_in_turn_are_replaced_at_most_once`, `handover_and_a_pause_of_the_successor_end_at_most_one_view`, `slow_primary_is_replaced_in_time_although_every_sync_takes_six_seconds` |
+| A pause beside a restart after slow syncs (P4) | Not attempted (`bugs/pause-beside-a-restart.md`) | `voter_that_pauses_beside_a_restart_after_slow_syncs_replaces_no_primary` |
+| A frozen primary in the cooldown costs 5.7 s | The price of P4 (`bugs/pause-and-catch-up-in-the-cooldown.md`) | `primary_that_stays_paused_in_the_cooldown_delays_no_bank_by_5_s` |
+| Starved acceptances; large requests ordered twice; a follower's crash | Not attempted | `overload_completes_as_many_two_phase_transfers_for_one_payee_as_for_many`, `large_requests_on_links_with_spare_capacity_are_ordered_once`, `follower_crash_beside_a_route_of_270_ms_limits_no_busy_bank` |
+| Reads make payments fail | A refusal of their own kind lowered it from 17 to 40% to 1 to 13% (`bugs/limit-on-one-kind-blocks-all-requests.md`) | `reads_that_overload_the_nodes_before_their_limit_applies_fail_no_payment` |
+| Slower than 0.3.0: bulk returns and decisions, and a block of many expiries | `bugs/bulk-decision-expires.md`, `bugs/expired-reservations-keep-cover.md` | **none** |
+| A slow reader's export is reset; a hostile flood delays banks | Not attempted. The first needs the kernel's timeout of 60 s | **none** |
+
+Leads that nobody has run:
+
+- With 24,000 banks at 12,000/s, throughput collapsed after a restart of all nodes, beside a starved generator. The pool of handshakes evicts those in progress.
+- From 16 nodes on, a block can exceed a repair's limit of 192 MiB. Blocks can now be several times larger under a late primary.
+- If a resumption omits a bank's registration and a later bank had been renumbered, the first bank's funding may go to the second.
+- A plan does not merge entries from sources that are damaged in different accounts. A failed rebuild leaks its runs until the next start.
+- The audit waits for `reserved` to be 0 before it reads the statements, which can now precede the last `release` entries.
 
 ## Promises that fixes have narrowed
 

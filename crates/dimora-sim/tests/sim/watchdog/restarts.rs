@@ -226,6 +226,39 @@ fn voters_that_restart_after_slow_syncs_beside_a_distant_node_replace_no_primary
     check_restarts_after_slow_syncs(start_distant_route)
 }
 
+/// The paused voter refuses the delayed proposal too, but its uptime counts it as one that will prepare.
+#[test]
+#[should_panic(expected = "a correct primary is replaced")]
+fn voter_that_pauses_beside_a_restart_after_slow_syncs_replaces_no_primary() {
+    let is_replaced = |has_pause: bool, pause_start_ms: u64| {
+        let mut simulation = start_steady_load(4).unwrap();
+        start_hiding_votes(&mut simulation);
+        let (nodes, delay) = (list_nodes(&simulation), from_s(3));
+        let mut faults: Vec<_> = (nodes.iter())
+            .map(|&node| simulation.start_fault(Fault::SlowDisk { node, delay }))
+            .collect();
+        simulation.run_for(from_ms(pause_start_ms)).unwrap();
+        faults.extend(has_pause.then(|| simulation.start_fault(Fault::Pause { node: NodeId(2) })));
+        simulation.run_for(from_ms(8400 - pause_start_ms)).unwrap();
+        simulation.restart_node(NodeId(1), CrashKind::Kill, from_ms(400));
+        simulation.run_for(from_ms(300)).unwrap();
+        faults
+            .into_iter()
+            .for_each(|fault| simulation.stop_fault(fault));
+        simulation.run_for(from_s(13)).unwrap();
+        list_rules(&simulation)
+            .iter()
+            .any(|rule| *rule != Some(Rule::Resignation))
+    };
+    assert!(!is_replaced(false, 0), "the control ends a view");
+    for pause_start_ms in [1000, 1900, 3000] {
+        assert!(
+            !is_replaced(true, pause_start_ms),
+            "a correct primary is replaced: {pause_start_ms}"
+        );
+    }
+}
+
 /// The third peer has admitted the proposal, and its prepare waits for its disk.
 #[test]
 fn hostile_node_that_restarts_with_a_correct_one_on_slow_disks_ends_no_view() -> TestResult {
