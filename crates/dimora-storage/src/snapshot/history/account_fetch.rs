@@ -31,7 +31,7 @@ pub(super) enum AccountStep {
     /// No entry that the account still lacks is in a block after both this one and the first needed one.
     Ended {
         max_absent_height: Height,
-        /// Set if a peer that may hold needed entries has not responded.
+        /// Set if f+1 peers may hold needed entries, of which one has not responded.
         has_timed_out: bool,
     },
 }
@@ -87,7 +87,8 @@ impl AccountFetch {
         let max_absent_height = bound.unwrap_or(Height::MAX);
         // A hostile peer that answers first must not end the visit while needed entries may follow.
         if max_absent_height < self.first_height || responses.is_over(now) {
-            let has_timed_out = max_absent_height >= self.first_height && !responses.is_complete();
+            let has_timed_out = max_absent_height >= self.first_height
+                && responses.depends_on_silent_peers(|list| !list.chunks.is_empty());
             return Ok(AccountStep::Ended {
                 max_absent_height,
                 has_timed_out,

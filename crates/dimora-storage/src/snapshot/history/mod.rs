@@ -62,7 +62,7 @@ struct Pass {
     max_absent_height: Height,
     /// The same for the outcomes.
     max_skipped_height: Height,
-    /// Set if a peer that may hold something missing has not responded.
+    /// Set if f+1 peers may hold something missing, of which one has not responded.
     has_timed_out: bool,
     unflushed_count: usize,
 }
@@ -291,10 +291,10 @@ impl Pass {
             OutcomeStep::Request(start) => send_to_all(StateRequest::Outcomes(start)),
             OutcomeStep::Skipped {
                 end_height,
-                has_all_responses,
+                has_timed_out,
             } => {
                 self.max_skipped_height = end_height - 1;
-                self.has_timed_out |= !has_all_responses;
+                self.has_timed_out |= has_timed_out;
             }
             OutcomeStep::Ended => return Ok(false),
         }

@@ -32,7 +32,7 @@ pub(super) enum OutcomeStep {
     /// Fewer than f+1 peers have sent the records from the requested one to before `end_height`.
     Skipped {
         end_height: Height,
-        has_all_responses: bool,
+        has_timed_out: bool,
     },
     Ended,
 }
@@ -95,7 +95,7 @@ impl OutcomeFetch {
         self.heights.remove(0..end_height);
         Ok(OutcomeStep::Skipped {
             end_height,
-            has_all_responses: responses.is_complete(),
+            has_timed_out: responses.depends_on_silent_peers(|it| !it.parts.is_empty()),
         })
     }
 }

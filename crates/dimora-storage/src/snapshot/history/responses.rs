@@ -33,9 +33,14 @@ impl<T> Responses<T> {
         self.is_complete() || now >= self.deadline
     }
 
-    /// Returns true if every peer has responded.
-    pub fn is_complete(&self) -> bool {
+    fn is_complete(&self) -> bool {
         self.by_peer.len() == self.peer_count
+    }
+
+    /// Returns true if the silent peers could raise the number of responses with `has_value` to f+1.
+    pub fn depends_on_silent_peers(&self, has_value: impl Fn(&T) -> bool) -> bool {
+        let denial_count = self.list_values().filter(|it| !has_value(it)).count();
+        !self.is_complete() && self.peer_count - denial_count >= self.weak_quorum
     }
 
     pub fn list_values(&self) -> impl Iterator<Item = &T> {

@@ -409,6 +409,24 @@ fn history_that_no_peer_holds_is_missing_but_not_awaited() {
     check_history(&peers, &reader, 45);
 }
 
+#[test]
+fn history_is_awaited_only_if_the_silent_peers_could_complete_its_witnesses() {
+    let script = Script::generate_undated(60, 24);
+    for has_holder in [false, true] {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let store = join_pruned_peers(&mut peers, &disk, 45);
+        let mut fetcher = create_history_fetcher(&peers, &store.reader);
+        let filter = |peer, response| match peer {
+            FIRST_PEER => None,
+            LAST_PEER if has_holder => Some(response),
+            _ => deny_history(response),
+        };
+        peers.serve_fetcher(&mut fetcher, 3000, &filter).unwrap();
+        assert!(store.reader.lacks_history());
+        assert_eq!(store.reader.is_refilling(), has_holder);
+    }
+}
+
 /// The certificates from `first_wrong_height` on have a state that no replay gives, as after a block without a variant.
 #[test]
 fn rebuild_that_differs_from_the_certificates_stores_nothing_and_the_peers_supply_the_history() {
