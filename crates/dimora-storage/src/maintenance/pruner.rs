@@ -62,6 +62,18 @@ impl Pruner {
             // Merges would otherwise drop the entries of the blocks that return.
             retention.set_pruned_below(0);
         }
+        let lacks_space =
+            self.reader.needs_unreleased_blocks() && !has_space_for_backfill(&self.reader, false);
+        if !retention.replace_lacks_backfill_space(lacks_space) && lacks_space {
+            tracing::warn!(
+                first_height,
+                "the retention rule requires older blocks, but the data disk has too little space: add space, or let this node prune"
+            );
+        }
+        let loss_height = retention.get_max_unavailable_height();
+        let permission = self.permission.restrict_to_all_nodes();
+        let is_released = self.is_released(permission, loss_height.saturating_add(1), 0);
+        retention.set_released_loss_height(if is_released { loss_height } else { 0 });
     }
 
     /// Returns true if it has deleted a segment.

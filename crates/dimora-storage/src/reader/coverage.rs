@@ -54,7 +54,11 @@ impl Reader {
 
     /// Returns true while the node lacks a block that it must hold, an entry or an outcome of one, or evidence.
     pub fn lacks_history(&self) -> bool {
-        self.get_coverage().get_first_complete_height() > self.get_required_height()
+        let required_height = match self.get_required_height() {
+            height if self.needs_unreleased_blocks() => height,
+            height => height.max(self.state.retention.get_released_loss_height() + 1),
+        };
+        self.get_coverage().get_first_complete_height() > required_height
             || self.state.history.evidence().is_incomplete()
     }
 
@@ -68,7 +72,8 @@ impl Reader {
             return false;
         }
         let awaits_blocks = first_block_height > self.get_required_height()
-            && !self.have_peers_pruned_below(first_block_height);
+            && !self.have_peers_pruned_below(first_block_height)
+            && !retention.leaves_blocks_to_peers();
         let can_rebuild = self.can_rebuild_history();
         let available_height = match can_rebuild {
             true => first_block_height,

@@ -15,6 +15,9 @@ struct Values {
     is_pruning_forbidden: bool,
     oldest_peer_height: Option<Height>,
     max_unavailable_height: Height,
+    peer_first_height: Option<Height>,
+    lacks_backfill_space: bool,
+    released_loss_height: Height,
 }
 
 impl RetentionState {
@@ -70,6 +73,34 @@ impl RetentionState {
 
     pub fn set_max_unavailable_height(&self, height: Height) {
         self.0.lock().max_unavailable_height = height;
+    }
+
+    /// Returns [`Self::get_max_unavailable_height`] if the node prunes and the rule releases that block for all
+    /// nodes, or 0.
+    pub fn get_released_loss_height(&self) -> Height {
+        self.0.lock().released_loss_height
+    }
+
+    pub fn set_released_loss_height(&self, height: Height) {
+        self.0.lock().released_loss_height = height;
+    }
+
+    /// Returns true if the node has no space for the blocks that it lacks, and f+1 peers claim all that any does.
+    pub fn leaves_blocks_to_peers(&self) -> bool {
+        let values = self.0.lock();
+        let heights = values.peer_first_height.zip(values.oldest_peer_height);
+        values.lacks_backfill_space
+            && heights.is_some_and(|(first, oldest)| first <= oldest.saturating_add(1))
+    }
+
+    /// Returns the previous value.
+    pub fn replace_lacks_backfill_space(&self, lacks_space: bool) -> bool {
+        std::mem::replace(&mut self.0.lock().lacks_backfill_space, lacks_space)
+    }
+
+    /// Takes the oldest block that f+1 peers claim to hold.
+    pub fn set_peer_first_height(&self, height: Option<Height>) {
+        self.0.lock().peer_first_height = height;
     }
 
     /// Returns the oldest block that any peer claims to hold.

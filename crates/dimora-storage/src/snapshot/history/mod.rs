@@ -83,6 +83,7 @@ impl HistoryFetcher {
     /// `None` ends the pass, since a response may have come from the thief of a replaced key.
     pub fn set_peer_first_height(&mut self, height: Option<Height>) {
         self.peer_first_height = height;
+        self.reader.state.retention.set_peer_first_height(height);
         self.pass.take_if(|_| height.is_none());
     }
 

@@ -49,7 +49,17 @@ fn node_that_may_not_prune_fetches_its_deleted_blocks_while_half_of_its_disk_is_
     disk.set_available_percent(49);
     assert_eq!(run_pass(&script, &mut maintenance), []);
     assert!(store.reader.lacks_history());
+    // It counts as failed only while fewer than f+1 peers hold the blocks.
+    maintenance.set_pruning_permission(RetentionRule::default().get_permission(NodeId(0)));
+    store.reader.set_oldest_peer_height(Some(1));
+    let mut fetcher = SnapshotFetcher::new(store.reader.clone(), NodeId(0), u64::MAX);
+    for (peer_first_height, expected) in [(20, true), (1, false)] {
+        fetcher.set_peer_first_height(Some(peer_first_height));
+        assert_eq!(store.reader.is_refilling(), expected);
+    }
     disk.set_available_percent(51);
+    maintenance.set_pruning_permission(RetentionRule::default().get_permission(NodeId(0)));
+    assert!(store.reader.is_refilling());
     run_pass(&script, &mut maintenance);
     assert_eq!(store.reader.get_first_height(), 1);
 }

@@ -399,6 +399,20 @@ fn history_that_no_peer_holds_is_missing_but_not_awaited() {
     assert!(reader.has_lost_outcomes(40..42) && !reader.has_lost_outcomes(41..47));
     assert_eq!(reader.get_coverage().get_first_complete_height(), 41);
 
+    // A node that prunes needs no unobtainable history that the rule releases.
+    let retention = Retention::Prune {
+        local_segment_count: 60,
+    };
+    let mut pruning = Maintenance::new(reader.clone(), retention).unwrap();
+    for (height, expected) in [(41, false), (40, true)] {
+        let rule = RetentionRule {
+            prune_below_height: Some(height),
+            ..RetentionRule::default()
+        };
+        pruning.set_pruning_permission(rule.get_permission(NODE));
+        assert_eq!(reader.lacks_history(), expected);
+    }
+
     // A later loss is awaited again, and fetched without the delay of those passes.
     store.executor.write_checkpoint().unwrap();
     flip_bit(&disk, "outcomes-000000000041.dat", 100);
