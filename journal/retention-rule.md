@@ -23,7 +23,7 @@ were then refused as pruned. Now a node with a permission fetches back to the bo
 - Such a node still answers "pruned" for the missing entries. With "not ready", one hostile peer that claims old blocks and supplies none would turn every such refusal into a timeout (argued).
 - The blocks alone do not restore the entries, which was the wrong guess of the first test. A restore drops those that it cannot prove, and only an execution from block 1
   derives them. Once all nodes have pruned that, `status --history` now fails instead of succeeding, and the guide moves such a node with a whole backup.
-- A peer cannot supply its own oldest block, so a refilled log can start one block after the peers'.
+- A refilled log can [rarely](bugs/replacements-lost-the-oldest-block.md) start one block after the peers'.
 
 **Left open by the last row.** A node that has `prune = true` and no permission at all, after it has lost it or after a restore of a snapshot, lacks old blocks that the rule
 expects of it. It alerts until its owner removes the setting. Operators who name another node meanwhile have fewer than 2f+1 whole copies.

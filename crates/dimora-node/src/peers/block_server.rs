@@ -190,6 +190,8 @@ impl BlockSource {
 
     /// Reads from the highest block down, so that each block vouches for the next one sent.
     fn read_turn(&self, request: RangeRequest) -> Result<Turn, StorageError> {
+        // A repair asks for a segment's parent alone. Catch-up has no use for a proposal without batches.
+        let is_repair = request.id == FetchId::default() && request.heights.clone().count() == 1;
         let mut turn = Turn {
             frames: Vec::new(),
             cost_bytes: 0,
@@ -200,6 +202,13 @@ impl BlockSource {
         {
             turn.cost_bytes += BLOCK_OVERHEAD_BYTES;
             let Some(block) = self.reader.read_block(height)? else {
+                if is_repair && let Some(proposal) = self.reader.read_start_proposal(height)? {
+                    let message = PeerMessage::Block {
+                        proposal,
+                        certificate: None,
+                    };
+                    turn.frames.push(Arc::new(encode(&message)));
+                }
                 continue;
             };
             let certificate = self.reader.read_certificate(height)?;

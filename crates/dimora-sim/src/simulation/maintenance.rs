@@ -58,7 +58,10 @@ impl RepairSource for PeerDisk {
         height: Height,
     ) -> Option<(Arc<SignedProposal>, Option<Arc<BlockCertificate>>)> {
         self.block = self.reader.read_block(height).ok()?;
-        let mut proposal = self.block.as_ref()?.proposal.clone();
+        let mut proposal = match &self.block {
+            Some(block) => block.proposal.clone(),
+            None => self.reader.read_start_proposal(height).ok()??,
+        };
         let mut certificate = self.reader.read_certificate(height).ok()?;
         match (self.alteration, &mut certificate) {
             (Some(Alteration::ProposalSigner), _) => proposal = replace_signer(&proposal),

@@ -265,10 +265,9 @@ impl Scrubber {
             return Ok(ScrubStep::Intact { size_bytes });
         }
         let mut start = gap.start.max(gap.end.saturating_sub(self.gap_block_count));
-        // A segment starts with the proposal before it, which a peer must hold too.
         let oldest_peer_height = self.reader.state.retention.get_oldest_peer_height();
-        if let Some(height) = oldest_peer_height.filter(|it| (2..gap.end - 1).contains(it)) {
-            start = start.max(height + 1);
+        if let Some(height) = oldest_peer_height.filter(|it| (2..gap.end).contains(it)) {
+            start = start.max(height);
         }
         // The peers may have pruned the blocks that the archive holds.
         start = start.max(self.adopter.find_archived_end(gap.end)?);

@@ -106,6 +106,15 @@ impl Reader {
         Ok((next_height == heights.end).then_some(records))
     }
 
+    /// Returns the proposal at `height` if the contiguous log starts after it. A peer needs it to store the first block.
+    pub fn read_start_proposal(&self, height: Height) -> Result<Option<Arc<SignedProposal>>> {
+        let first_height = self.get_contiguous_first_height();
+        if height != first_height - 1 {
+            return Ok(None);
+        }
+        Ok(tolerate_damage(self.log.read_segment_start(first_height))?.flatten())
+    }
+
     /// Like [`Self::read_block`], without reading the block's batches.
     pub fn read_proposal(&self, height: Height) -> Result<Option<Arc<SignedProposal>>> {
         match self.log.find_block(height) {

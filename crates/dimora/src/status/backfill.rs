@@ -15,13 +15,20 @@ pub struct Backfill {
     pub is_history_at_risk: bool,
 }
 
+/// Returns true for the releases that do not report `refilling_history`.
+fn precedes_refill_reports(version: &str) -> bool {
+    ["0.1.", "0.2.", "0.3."]
+        .iter()
+        .any(|prefix| version.starts_with(prefix))
+}
+
 impl Backfill {
     pub fn assess(nodes: &[NodeReport], problems: &[ProblemReport]) -> Self {
         let get_oldest_height =
             |node: &NodeReport| Some(node.service.as_ref()?.oldest_block_height);
         // The log of a node with an empty disk starts at block 1 too.
         let voters = nodes.iter().filter(|node| node.role == Some(Role::Voting));
-        // A segment starts with the proposal before it, so the oldest block of a pruned log cannot be fetched.
+        // Release 0.3.0 cannot fetch the oldest block of a pruned log.
         let fetchable_height = match voters.filter_map(get_oldest_height).min() {
             Some(height @ 2..) => height.saturating_add(1),
             _ => 1,
@@ -29,7 +36,9 @@ impl Backfill {
         // Release 0.3.0 reports only this problem. A node that has just pruned its older blocks reports none.
         let lacks_fetchable_blocks = |node: &NodeReport| {
             let mut incomplete = problems.iter().filter(|it| it.kind == "incomplete_history");
-            incomplete.any(|problem| problem.reporters.contains(&node.node))
+            (node.service.as_ref())
+                .is_some_and(|it| precedes_refill_reports(&it.version.to_string()))
+                && incomplete.any(|problem| problem.reporters.contains(&node.node))
                 && get_oldest_height(node) > Some(fetchable_height)
         };
         let backfilling_nodes: Vec<_> = (nodes.iter())

@@ -112,6 +112,7 @@ fn build_backfill_report(
     (oldest_height, joined_height): (Height, Height),
 ) -> StatusReport {
     build_report(13, |index, status| {
+        get_service(status).version = "0.3.0".parse().unwrap();
         get_service(status).oldest_block_height = if index >= 13 - joined_count {
             status.problems.push(Problem::IncompleteHistory);
             joined_height
@@ -149,6 +150,15 @@ fn history_is_at_risk_while_nodes_of_release_0_3_fetch_blocks() {
             is_at_risk
         );
     }
+}
+
+#[test]
+fn later_release_that_lacks_blocks_counts_only_if_it_reports_a_refill() {
+    let report = build_report(13, |index, status| {
+        get_service(status).oldest_block_height = if index == 0 { 50 } else { 1 };
+        (status.problems).extend((index == 0).then_some(Problem::IncompleteHistory));
+    });
+    assert!(!report.backfill.is_history_at_risk);
 }
 
 /// Every node names the same nodes, and a hostile one names all others.

@@ -165,8 +165,7 @@ fn a_restored_node_fetches_what_its_peers_hold_and_then_counts_the_rest_as_prune
     assert!(!reader.has_pruned());
     let mut steps = std::iter::repeat_with(|| maintenance.scrub_next_segment().unwrap());
     let step = steps.find(|step| !matches!(step, ScrubStep::Intact { .. }));
-    // A segment starts with the proposal before it, which a peer must hold too.
-    let heights = 11..reader.get_first_height();
+    let heights = 10..reader.get_first_height();
     assert_eq!(step, Some(ScrubStep::Damaged(heights.clone())));
     let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(&script));
     (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();

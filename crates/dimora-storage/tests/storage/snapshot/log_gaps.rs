@@ -50,7 +50,7 @@ fn gap_is_no_damage_and_is_not_requested_from_peers_that_have_pruned_it() {
         .unwrap()
         .reader;
     let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
-    for (oldest_peer_height, expected) in [(1, Some(13..41)), (30, Some(31..41)), (40, None)] {
+    for (oldest_peer_height, expected) in [(1, Some(13..41)), (30, Some(30..41)), (40, None)] {
         reader.set_oldest_peer_height(Some(oldest_peer_height));
         let mut requested = None;
         loop {

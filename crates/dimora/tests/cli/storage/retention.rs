@@ -133,9 +133,9 @@ fn a_node_reports_the_unreleased_history_that_it_cannot_regain() {
     }
     fixture.run("local start --dir .").expect_code(0);
     restore_snapshot(&fixture, 0, heights[12]);
-    // A segment starts with the proposal before it, so a peer cannot supply its own oldest block.
+    let oldest_height = (1..4).map(|node| get_oldest_height(&fixture, node)).min();
     wait_until("node 0 has fetched the blocks", || {
-        get_oldest_height(&fixture, 0) <= heights[10] + 1
+        Some(get_oldest_height(&fixture, 0)) <= oldest_height.max(Some(heights[10]))
     });
     let wait = format!("status --wait 3s --history {CLUSTER}");
     (fixture.run(&wait)).expect_error(3, "keep every old data directory");
