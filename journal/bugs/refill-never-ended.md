@@ -8,6 +8,8 @@
 
 **Fix.** History is unobtainable once its holders and the silent peers are fewer than f+1. A node without space logs the remedy, and counts as failed only while fewer than f+1 peers claim the blocks. A node that prunes needs no unobtainable history that the rule releases.
 
+The same tester found the reverse: a verdict from before a backfill covered the blocks that arrived later, so a node was ready without their history. Older blocks now void the verdict (`history_of_blocks_that_arrive_after_a_pass_is_awaited`).
+
 **Not fixed.** The verdict is not stored. While the holders and the silent peers are f+1, the node counts as refilling, so f hostile nodes can prolong that for history with one correct holder.
 
 **Cost.** None.

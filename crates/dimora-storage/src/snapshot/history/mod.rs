@@ -103,6 +103,12 @@ impl HistoryFetcher {
         requests: &mut Requests,
     ) -> Result<()> {
         let first_height = self.reader.get_contiguous_first_height();
+        // No peer has been asked for the history of the older blocks that have arrived.
+        if first_height < self.first_block.0 {
+            self.reader.state.retention.set_max_unavailable_height(0);
+            self.pass_delay = MIN_PASS_DELAY;
+            self.next_pass_at = self.next_pass_at.min(now + MIN_PASS_DELAY);
+        }
         if first_height != self.first_block.0 {
             self.first_block = (first_height, now);
         }
@@ -137,10 +143,11 @@ impl HistoryFetcher {
         let state = &self.reader.state;
         (state.history).lower_lost_height(pass.loss_mark, pass.max_absent_height);
         state.write_history_checkpoint()?;
-        if !pass.has_timed_out {
+        if !pass.has_timed_out && pass.first_height <= first_height {
             let absent_height = pass.max_absent_height.min(pass.loss_mark.max_lost_height);
-            (state.retention)
-                .set_max_unavailable_height(absent_height.max(pass.max_skipped_height));
+            let height = absent_height.max(pass.max_skipped_height);
+            let is_visited = height >= pass.first_height;
+            (state.retention).set_max_unavailable_height(if is_visited { height } else { 0 });
         }
         let is_complete = self.plan_pass(now).is_none();
         tracing::info!(

@@ -7,6 +7,7 @@ use dimora_storage::*;
 use dimora_types::*;
 
 use crate::faults::damage::prune_store;
+use crate::faulty_disk::FaultyDisk;
 use crate::history::migration::forget_lost_height;
 use crate::history::queries::append_blocks;
 use crate::history::queries::build_bulk_blocks;
@@ -209,7 +210,13 @@ fn every_lost_entry_has_a_bound_that_is_not_older() {
 fn a_query_records_a_loss_only_up_to_the_damaged_run() {
     let (script, disk) = (Script::generate(20, 40, 3600), SimulatedDisk::default());
     script.write_certified_blocks(&disk, 20);
-    let reader = script.open_store(&disk).unwrap().reader;
+    let full_disk = FaultyDisk::new(disk.clone());
+    let store = Store::open(
+        Arc::new(full_disk.clone()),
+        &script.cluster.file,
+        script.options.clone(),
+    );
+    let reader = store.unwrap().reader;
     let file = disk.open_file(&list_history_runs(&disk)[0]).unwrap();
     let bytes = vec![0xff; file.get_size().unwrap() as usize - 64];
     file.write_at(64, &bytes).unwrap();
@@ -224,12 +231,8 @@ fn a_query_records_a_loss_only_up_to_the_damaged_run() {
         HistoryPage::Unavailable
     );
     assert!(reader.is_history_incomplete());
-
-    // The loss ends before the last two sealed segments.
-    let intact_disk = SimulatedDisk::default();
-    script.write_certified_blocks(&intact_disk, 20);
-    let pruned_reader = script.open_store(&intact_disk).unwrap().reader;
-    prune_store(&pruned_reader, 2);
-    let kept_height = pruned_reader.get_first_height();
-    assert!(kept_height < 20 && reader.get_coverage().get_first_complete_height() <= kept_height);
+    // Otherwise pruning would wait for the rebuild.
+    full_disk.set_available_percent(4);
+    prune_store(&reader, 2);
+    assert!(reader.get_first_height() < 20 && !reader.is_history_incomplete());
 }

@@ -424,6 +424,26 @@ fn history_that_no_peer_holds_is_missing_but_not_awaited() {
 }
 
 #[test]
+fn history_of_blocks_that_arrive_after_a_pass_is_awaited() {
+    let script = Script::generate_undated(60, 24);
+    for first_filter in [Some, deny_history] {
+        let (mut peers, disk) = (Peers::start(&script, 40), SimulatedDisk::default());
+        let store = join_pruned_peers(&mut peers, &disk, 45);
+        let (reader, first_height) = (&store.reader, store.reader.get_first_height());
+        let mut fetcher = create_history_fetcher(&peers, reader);
+        (peers.serve_fetcher(&mut fetcher, 100, &|_, it| first_filter(it))).unwrap();
+        assert!(!reader.is_refilling());
+
+        reader.set_oldest_peer_height(Some(5));
+        let mut maintenance = Maintenance::new(reader.clone(), Retention::KeepAll).unwrap();
+        let (committee, mut source) = (script.cluster.file.committee(), ScriptSource(&script));
+        (maintenance.repair_blocks(5..first_height, committee, &mut source)).unwrap();
+        (peers.serve_fetcher(&mut fetcher, 1, &|_, _| None)).unwrap();
+        assert!(reader.is_refilling() && !reader.has_lost_outcomes(5..first_height));
+    }
+}
+
+#[test]
 fn history_is_awaited_only_if_the_silent_peers_could_complete_its_witnesses() {
     let script = Script::generate_undated(60, 24);
     for has_holder in [false, true] {
