@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `retention::a_node_reports_the_unreleased_history_that_it_cannot_regain` in `dimora`.
+**Tests.** `retention::a_node_reports_the_unreleased_history_that_it_cannot_regain` in `dimora`. `gaps::the_only_missing_block_is_awaited_if_it_is_the_oldest_of_the_peers` in `dimora-storage` is expected to fail.

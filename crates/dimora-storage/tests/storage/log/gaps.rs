@@ -171,3 +171,16 @@ fn a_restored_node_fetches_what_its_peers_hold_and_then_counts_the_rest_as_prune
     (maintenance.repair_blocks(heights, committee, &mut source)).unwrap();
     assert!(reader.has_pruned());
 }
+
+/// A known issue: release 0.3.0 cannot supply its oldest block, so that one is not awaited.
+#[test]
+#[should_panic(expected = "a block that a peer holds counts as pruned")]
+fn the_only_missing_block_is_awaited_if_it_is_the_oldest_of_the_peers() {
+    let (script, disk) = (Script::new(30), SimulatedDisk::default());
+    script.write_certified_blocks(&disk, 30);
+    let snapshot = crate::backup::creation::copy_disk(&script, &disk, BackupScope::Snapshot);
+    let reader = script.open_store(&snapshot).unwrap().reader;
+    reader.set_oldest_peer_height(Some(reader.get_first_height() - 1));
+    let is_pruned = reader.has_pruned();
+    assert!(!is_pruned, "a block that a peer holds counts as pruned");
+}
