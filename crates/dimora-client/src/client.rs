@@ -1,9 +1,9 @@
 //! The client handle, and the submission of signed requests.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
-use dimora_dispatch::{ClientStatistics, Dispatcher};
+use dimora_dispatch::{ClientStatistics, Dispatcher, LARGE_REQUEST_BYTES};
 use dimora_types::{
     BankId, ClusterFile, Digest, Height, Operation, Outcome, Receipt, ReceiptFile, SecretKey,
     SignedRequest, Submitter, Timestamp, convert_to_ms,
@@ -41,6 +41,31 @@ impl Drop for SessionOwner {
         self.timer.abort();
         self.session
             .update(|dispatcher, _| dispatcher.handle_shutdown());
+    }
+}
+
+/// Receives the result of one submission. If it is dropped before that, it tells the dispatcher.
+struct ReceiptReceiver {
+    receiver: oneshot::Receiver<Result<Receipt, ClientError>>,
+    /// Present for a large request, which can wait in the upload queue for longer than the timeout.
+    upload: Option<(Weak<Session>, Digest)>,
+}
+
+impl ReceiptReceiver {
+    async fn receive_result(mut self) -> Result<Receipt, ClientError> {
+        let result = (&mut self.receiver).await;
+        result.unwrap_or(Err(ClientError::Closed))
+    }
+}
+
+impl Drop for ReceiptReceiver {
+    fn drop(&mut self) {
+        if let Some((session, digest)) = &self.upload
+            && let Err(oneshot::error::TryRecvError::Empty) = self.receiver.try_recv()
+            && let Some(session) = session.upgrade()
+        {
+            session.update(|dispatcher, _| dispatcher.handle_abandoned_call(digest));
+        }
     }
 }
 
@@ -271,7 +296,8 @@ impl Client {
     }
 
     /// Sends `request` now, and returns the future of its verified receipt. Dropping the future
-    /// does not withdraw the request.
+    /// does not withdraw the request, but a large one that still waits for the uplink after the
+    /// timeout is then not sent.
     pub fn submit(
         &self,
         request: Arc<SignedRequest>,
@@ -307,8 +333,10 @@ impl Client {
         request: Arc<SignedRequest>,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
+        let upload = (request.encoded_len() > LARGE_REQUEST_BYTES)
+            .then(|| (Arc::downgrade(self.session()), request.digest()));
         self.submit_with_callback(request, move |result| drop(sender.send(result)));
-        async { receiver.await.unwrap_or(Err(ClientError::Closed)) }
+        ReceiptReceiver { receiver, upload }.receive_result()
     }
 
     /// `extract` returns `None` if the outcome does not fit the request.

@@ -49,5 +49,6 @@ pub use config::DispatchConfig;
 pub use dispatcher::Dispatcher;
 pub use effect::{CallId, Effect};
 pub use error::{DispatchError, NodeFailure, NodeFailures, find_most_common, sanitize_text};
+pub use pending::LARGE_REQUEST_BYTES;
 pub use queries::MAX_QUERY_COUNT;
 pub use statistics::{ClientStatistics, SlowNodeReport};

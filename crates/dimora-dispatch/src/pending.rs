@@ -12,7 +12,7 @@ use crate::rate_limits::RateLimitState;
 use crate::retries::EarlierAttempt;
 
 /// A smaller request takes at most an eighth of a second at 1 Mbit/s.
-pub(crate) const LARGE_REQUEST_BYTES: usize = 16 << 10;
+pub const LARGE_REQUEST_BYTES: usize = 16 << 10;
 
 /// A node that a request was sent to, and from which the dispatcher awaits its receipt.
 #[derive(Clone, Copy)]

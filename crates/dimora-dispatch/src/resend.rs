@@ -56,6 +56,13 @@ impl Dispatcher {
 
     fn expire_requests(&mut self, now: Duration) {
         let is_quorum_lost = self.router.is_quorum_lost(self.last_receipt_at, now);
+        let timeout = self.config.timeout;
+        let abandoned_calls = self.upload_queue.remove_abandoned(timeout, now);
+        if !abandoned_calls.is_empty() {
+            let failures = self.router.get_failures(now);
+            let error = DispatchError::Timeout { timeout, failures };
+            self.complete(abandoned_calls, Err(error));
+        }
         self.fail_queued_uploads(|this, queued_at| {
             let started_at = queued_at.max(this.upload_queue.progress_at);
             this.find_expiry_error(queued_at, started_at, is_quorum_lost, now)

@@ -2,7 +2,9 @@
 //!
 //! A queued request is not pending yet: its timeout and its resend delay start when it leaves the queue. It
 //! fails in the queue once the uploads before it have made no progress for the timeout, and is then never sent.
+//! If no caller waits for it, its timeout counts from its submission, so retries cannot grow the queue.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +34,13 @@ pub(crate) struct StartedUpload {
     share: Option<WindowShare>,
 }
 
+/// The submissions of one queued request.
+#[derive(Default)]
+struct QueuedCalls {
+    ids: SmallVec<[CallId; 1]>,
+    abandoned_count: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct UploadQueue {
     window: ByteWindow,
@@ -41,7 +50,7 @@ pub(crate) struct UploadQueue {
     pub progress_at: Duration,
     /// Oldest first, each with the time of its submission.
     requests: VecDeque<(Arc<SignedRequest>, Duration)>,
-    calls: foldhash::HashMap<Digest, SmallVec<[CallId; 1]>>,
+    calls: foldhash::HashMap<Digest, QueuedCalls>,
 }
 
 impl UploadQueue {
@@ -50,7 +59,7 @@ impl UploadQueue {
     }
 
     pub fn push(&mut self, call: CallId, request: Arc<SignedRequest>, now: Duration) {
-        let calls = self.calls.entry(request.digest()).or_default();
+        let calls = &mut self.calls.entry(request.digest()).or_default().ids;
         calls.push(call);
         if calls.len() == 1 {
             self.requests.push_back((request, now));
@@ -60,7 +69,23 @@ impl UploadQueue {
     fn pop(&mut self) -> Option<(Arc<SignedRequest>, SmallVec<[CallId; 1]>)> {
         let (request, _) = self.requests.pop_front()?;
         let calls = self.calls.remove(&request.digest())?;
-        Some((request, calls))
+        Some((request, calls.ids))
+    }
+
+    /// Removes the requests that have been queued for `timeout` and have only abandoned calls, and returns those.
+    pub fn remove_abandoned(&mut self, timeout: Duration, now: Duration) -> SmallVec<[CallId; 1]> {
+        let mut removed_calls = SmallVec::new();
+        self.requests.retain(|(request, queued_at)| {
+            if now.saturating_sub(*queued_at) >= timeout
+                && let Entry::Occupied(calls) = self.calls.entry(request.digest())
+                && calls.get().abandoned_count >= calls.get().ids.len()
+            {
+                removed_calls.extend(calls.remove().ids);
+                return false;
+            }
+            true
+        });
+        removed_calls
     }
 
     pub fn renew_timeout(&mut self, sequence: u64, now: Duration) {
@@ -78,6 +103,14 @@ impl UploadQueue {
 }
 
 impl Dispatcher {
+    /// The caller of one submission of the request `digest` no longer waits for its result. This concerns
+    /// only a request of over [`LARGE_REQUEST_BYTES`](crate::LARGE_REQUEST_BYTES) that is still queued.
+    pub fn handle_abandoned_call(&mut self, digest: &Digest) {
+        if let Some(calls) = self.upload_queue.calls.get_mut(digest) {
+            calls.abandoned_count += 1;
+        }
+    }
+
     pub(crate) fn start_queued_uploads(&mut self, now: Duration) {
         while self.upload_queue.window.has_room()
             && let Some(&(_, queued_at)) = self.upload_queue.requests.front()

@@ -7,7 +7,8 @@ use std::time::Duration;
 use dimora_client::{Client, ClientConfig, ClientError, ClusterContext};
 use dimora_ledger::testing::{TestCluster, derive_test_key};
 use dimora_transport::{Channel, ConnectFuture, Connector, Endpoint, TcpConnector};
-use dimora_types::{BankId, Submitter};
+use dimora_types::{BankId, Submitter, TransferStatus};
+use futures::FutureExt as _;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{advance, sleep, timeout};
 
@@ -141,4 +142,61 @@ async fn client_of_an_import_waits_for_a_rate_limit_that_outlasts_the_timeout() 
     sleep(Duration::from_secs(2)).await;
     (0..4).for_each(|index| mock.clear_lie(index));
     import.await.unwrap().unwrap();
+}
+
+/// All connections share an uplink of 250 kB/s.
+#[derive(Default)]
+struct SlowUplinkConnector(Arc<tokio::sync::Mutex<()>>);
+
+impl Connector for SlowUplinkConnector {
+    fn connect<'a>(&'a self, endpoint: &'a Endpoint, channel: Channel) -> ConnectFuture<'a> {
+        let uplink = self.0.clone();
+        Box::pin(async move {
+            let socket = TcpConnector.connect(endpoint, channel).await?;
+            let (mut reader, mut writer) = tokio::io::split(socket);
+            let (stream, relay) = tokio::io::duplex(1 << 13);
+            let (mut relay_reader, mut relay_writer) = tokio::io::split(relay);
+            tokio::spawn(async move { tokio::io::copy(&mut reader, &mut relay_writer).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 1 << 13];
+                while let byte_count @ 1.. = relay_reader.read(&mut buffer).await? {
+                    let _guard = uplink.lock().await;
+                    sleep(Duration::from_micros(4 * byte_count as u64)).await;
+                    writer.write_all(&buffer[..byte_count]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+            Ok(Box::new(stream) as _)
+        })
+    }
+}
+
+/// The requests need at least twice the timeout, and a busy machine only delays the last one further.
+#[tokio::test]
+async fn queued_request_of_a_dropped_future_is_not_sent_after_the_timeout() {
+    const REQUEST_COUNT: u128 = 50;
+    const TRANSFER_COUNT: u128 = 1000;
+    let mock = MockCluster::start().await;
+    let config = ClientConfig {
+        connector: Arc::new(SlowUplinkConnector::default()),
+        timeout: Duration::from_secs(3),
+        ..ClientConfig::default()
+    };
+    let client = mock.create_client_with(1, config);
+    for index in 0..REQUEST_COUNT {
+        let ids = (1..=TRANSFER_COUNT).map(|it| index * TRANSFER_COUNT + it);
+        let transfers = ids.map(|id| create_transfer(id, 2, 1)).collect();
+        assert!(client.send_transfers(transfers).now_or_never().is_none());
+    }
+    assert_eq!(
+        client.get_statistics().pending_count,
+        REQUEST_COUNT as usize
+    );
+    while client.get_statistics().pending_count > 0 {
+        sleep(Duration::from_millis(50)).await;
+    }
+    // Another amount conflicts with a transfer that has executed.
+    let transfer = create_transfer(REQUEST_COUNT * TRANSFER_COUNT, 2, 2);
+    let answer = mock.create_client(1).send_transfer(transfer).await.unwrap();
+    assert_eq!(answer.value.status, TransferStatus::Settled);
 }

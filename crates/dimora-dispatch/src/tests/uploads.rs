@@ -260,6 +260,34 @@ fn requests_that_have_failed_are_not_uploaded() {
 }
 
 #[test]
+fn queued_request_expires_once_all_of_its_calls_are_abandoned() {
+    // The last column is the number of calls of the last request that get a receipt.
+    for (earlier_count, call_count, abandoned_count, expected_count) in
+        [(15, 1, 1, 0), (15, 2, 2, 0), (15, 2, 1, 2), (1, 1, 1, 1)]
+    {
+        let mut model = create_default_model();
+        model.uplink_bytes_per_s = Some(625_000);
+        for _ in 0..earlier_count {
+            let request = model.create_bulk_request(8192);
+            model.submit(request);
+        }
+        let request = model.create_bulk_request(8192);
+        for _ in 0..call_count {
+            model.submit(request.clone());
+        }
+        for _ in 0..abandoned_count {
+            model.dispatcher.handle_abandoned_call(&request.digest());
+        }
+        model.run(60_000, 0);
+        assert_eq!(
+            (model.results.len(), model.count_receipts()),
+            (earlier_count + call_count, earlier_count + expected_count),
+            "{abandoned_count} of {call_count} calls abandoned, behind {earlier_count} requests"
+        );
+    }
+}
+
+#[test]
 fn nodes_that_never_finish_reading_renew_a_timeout_for_a_bounded_time() {
     let mut model = create_default_model();
     model.modes.fill(Mode::StallingUploads);

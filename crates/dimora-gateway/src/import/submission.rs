@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use dimora_client::{Client, ClientError, DetailsKeyring, read_wall_clock};
 use dimora_types::{Label, Timestamp, TransferId, compute_ciphertext_length, measure_encoded_len};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::{AbortHandle, JoinHandle, spawn_blocking};
 
 use super::error::{ImportError, Problem};
 use super::id_variants::find_paid_variant;
@@ -53,6 +53,16 @@ struct PendingRequest {
     concurrent_bytes: usize,
     /// The task returns the reports, and the time that they took.
     task: JoinHandle<(Vec<TransferReport>, Duration)>,
+    /// The task of a dropped submission would keep its request in the client's upload queue.
+    _abort_guard: AbortGuard,
+}
+
+struct AbortGuard(AbortHandle);
+
+impl Drop for AbortGuard {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 pub struct Submission {
@@ -260,6 +270,7 @@ impl Submission {
             instructions,
             byte_count,
             concurrent_bytes,
+            _abort_guard: AbortGuard(task.abort_handle()),
             task,
         });
     }
@@ -337,5 +348,12 @@ mod tests {
                 assert_eq!(count, expected, "{bytes_per_ms} bytes/ms");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn dropped_guard_drops_the_future_of_its_task() {
+        let task = tokio::spawn(tokio::time::sleep(Duration::from_secs(60)));
+        drop(AbortGuard(task.abort_handle()));
+        assert!(task.await.unwrap_err().is_cancelled());
     }
 }
