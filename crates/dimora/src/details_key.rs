@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::files::read_key_file;
 use crate::options::ClientOptions;
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 /// Set up, check or change the key that customer details are encrypted to
 ///
@@ -40,15 +40,26 @@ impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
         let (client, _) = self.client.create_bank_client().await?;
         let keyring = self.client.create_keyring(client)?;
+        let mut is_earlier_rotation = false;
         let key = if self.prepare {
             keyring.prepare_next_key(self.force).await?
         } else if self.rotate {
-            keyring.rotate_key(self.force).await?
+            let key;
+            (key, is_earlier_rotation) = keyring.rotate_key(self.force).await?;
+            key
         } else if let Some(key_path) = &self.recover_from {
             recover_secret_file(&keyring, key_path).await?
         } else {
-            keyring.set_up_key().await?
+            let key = keyring.set_up_key().await?;
+            keyring.confirm_rotation(key);
+            key
         };
+        if is_earlier_rotation {
+            print_diagnostic(format_args!(
+                "An earlier --rotate has registered key {}, so no new key was created. Run --rotate again for one.",
+                key.number
+            ));
+        }
         let number = key.number;
         let path = keyring.secret_path().display().to_string();
         let report = json!({ "number": number, "is_current": !self.prepare, "secret_file": path });

@@ -17,7 +17,7 @@ use futures::{StreamExt as _, TryStreamExt as _};
 use super::key_exchange::KeyExchanges;
 use super::note_cipher::NoteCipher;
 use super::rotation_marker::RotationMarker;
-use super::secret::{DetailsSecret, FIRST_KEY_NUMBER};
+use super::secret::{CONTENT_SECRET_NUMBER, DetailsSecret, FIRST_KEY_NUMBER};
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::query_size::QuerySize;
@@ -127,17 +127,20 @@ impl DetailsKeyring {
     }
 
     /// Registers the newest key of the secret file, or a new key if that one is current. A call that
-    /// follows one without an answer completes that rotation, and starts no other.
+    /// follows one without an answer completes that rotation, and starts no other: the flag beside
+    /// the key is true if it found that key registered already.
     ///
     /// `is_forced` is as in [`Self::prepare_next_key`].
-    pub async fn rotate_key(&self, is_forced: bool) -> Result<DetailsKey, ClientError> {
+    pub async fn rotate_key(&self, is_forced: bool) -> Result<(DetailsKey, bool), ClientError> {
         let mut number = self.read_current_number(is_forced).await?;
         let secret = self.read_secret_file()?;
         let marker = RotationMarker::new(&self.secret_path);
         let own_key = (self.lock_state().own_key).filter(|key| key.number == number);
-        let key = match own_key {
-            Some(key) if secret.get_last_number() == number && marker.has_number(number) => key,
-            _ => {
+        let earlier_key =
+            own_key.filter(|_| secret.get_last_number() == number && marker.has_number(number));
+        let key = match earlier_key {
+            Some(key) => key,
+            None => {
                 // A resumption can roll back several keys, and the ledger takes only the next number.
                 let last_number = secret.get_last_number().max(number.saturating_add(1));
                 (marker.write_number(last_number)).map_err(|it| self.build_file_error(it))?;
@@ -152,7 +155,18 @@ impl DetailsKeyring {
             }
         };
         marker.remove().map_err(|it| self.build_file_error(it))?;
-        Ok(key)
+        Ok((key, earlier_key.is_some()))
+    }
+
+    /// Records that the user has seen `current_key` registered, so that the next [`Self::rotate_key`] starts
+    /// a new rotation. A failure is only logged, since that call then fails to remove the marker too.
+    pub fn confirm_rotation(&self, current_key: DetailsKey) {
+        let marker = RotationMarker::new(&self.secret_path);
+        if marker.has_number(current_key.number)
+            && let Err(error) = marker.remove()
+        {
+            tracing::warn!(%error, "cannot remove the marker of a completed rotation");
+        }
     }
 
     /// Makes a prepared key the bank's current one, and returns the current one.
@@ -223,12 +237,13 @@ impl DetailsKeyring {
 
     /// Like [`Self::create_note_cipher`], for notes that will be sent. It first creates a missing secret
     /// file, since a later signing key derives another secret. A payment does not depend on its note,
-    /// so a failure to write the file is only logged.
+    /// so a failure to write the file is only logged. The file gets no details key, since the signing key
+    /// may be retired before one is registered.
     pub fn set_up_note_cipher(&self) -> Option<NoteCipher> {
         self.note_file_creation.call_once(|| {
             if self.initial_secret.get_content_secret().is_some()
                 && !self.secret_path.exists()
-                && let Err(error) = self.add_key_to_file(FIRST_KEY_NUMBER)
+                && let Err(error) = self.add_key_to_file(CONTENT_SECRET_NUMBER)
             {
                 tracing::warn!(%error, "text ids will be unreadable after a change of the signing key");
             }
@@ -271,7 +286,8 @@ impl DetailsKeyring {
     /// Reads the file again, since another process may have added `key`.
     fn read_secret_with_key(&self, key: DetailsKey) -> Result<DetailsSecret, ClientError> {
         let mut secret = self.read_secret_file()?;
-        if secret.get_content_secret().is_none()
+        if secret.get_last_number() == 0
+            && secret.can_derive_from(&self.initial_secret)
             && self.initial_secret.derive_key(key.number) == Some(key)
         {
             // The file outlasts a change of the signing key.

@@ -19,7 +19,7 @@ use super::key_exchange::{Seed, derive_public_key};
 use crate::file_lock::lock_file;
 
 const FILE_HEADER: &str = "dimora-details-secret-1";
-const CONTENT_SECRET_NUMBER: u32 = 0;
+pub(super) const CONTENT_SECRET_NUMBER: u32 = 0;
 pub(super) const FIRST_KEY_NUMBER: u32 = 1;
 
 /// It is empty if the file does not exist.
@@ -48,6 +48,12 @@ impl DetailsSecret {
         self.0.get(&CONTENT_SECRET_NUMBER)
     }
 
+    /// Returns false if the content secret is not that of `initial`. With a key of `initial` beside it, a machine
+    /// without the file would derive that key, and use another content secret without an error.
+    pub fn can_derive_from(&self, initial: &Self) -> bool {
+        (self.get_content_secret()).is_none_or(|seed| Some(seed) == initial.get_content_secret())
+    }
+
     pub fn get_seed(&self, number: u32) -> Option<&Seed> {
         self.0
             .get(&number)
@@ -74,7 +80,7 @@ impl DetailsSecret {
     }
 
     /// Adds the key `number` to the file unless it is there, and returns once that is durable.
-    /// A seed that `initial` lacks is random.
+    /// A seed is random unless `initial` has it, and the file can derive from `initial`.
     pub fn add_key_to_file(path: &Path, number: u32, initial: &Self) -> io::Result<Self> {
         // A link must keep pointing at the file that has the new key.
         let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
@@ -90,7 +96,9 @@ impl DetailsSecret {
                 break secret;
             }
             for number in [CONTENT_SECRET_NUMBER, number] {
-                let seed = initial.0.get(&number).copied().unwrap_or_else(rand::random);
+                let seed = (initial.0.get(&number).copied())
+                    .filter(|_| secret.can_derive_from(initial))
+                    .unwrap_or_else(rand::random);
                 secret.0.entry(number).or_insert(seed);
             }
             // The new file is readable by its owner alone.

@@ -97,25 +97,67 @@ async fn payee_that_always_changes_its_key_holds_up_only_its_own_chains() {
     assert_eq!(list_statuses(&answer.value), expected);
 }
 
-#[tokio::test]
-async fn repeat_of_an_unanswered_rotation_registers_no_further_key() {
-    let (mock, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
-    let start_process = || create_keyring(mock.create_client(1), directory.path());
-    let keyring = start_process();
+/// Registers key 2, and drops the call before its answer.
+async fn interrupt_rotation(mock: &MockCluster, keyring: DetailsKeyring) -> DetailsKey {
     keyring.set_up_key().await.unwrap();
     let prepared_key = keyring.prepare_next_key(false).await.unwrap();
-    let is_registered = poll_fn(|_| match read_key_number(&mock, BankId(1)) {
+    let is_registered = poll_fn(|_| match read_key_number(mock, BankId(1)) {
         2 => Poll::Ready(()),
         _ => Poll::Pending,
     });
     tokio::select! {
         biased;
-        () = is_registered => {}
+        () = is_registered => prepared_key,
         result = keyring.rotate_key(false) => panic!("the rotation has ended: {result:?}"),
     }
+}
+
+#[tokio::test]
+async fn repeat_of_an_unanswered_rotation_registers_no_further_key() {
+    let (mock, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+    let start_process = || create_keyring(mock.create_client(1), directory.path());
+    let prepared_key = interrupt_rotation(&mock, start_process()).await;
+    // The start of a gateway does not confirm the rotation.
+    start_process().set_up_key().await.unwrap();
     assert_eq!(
         start_process().rotate_key(false).await.unwrap(),
-        prepared_key
+        (prepared_key, true)
     );
-    assert_eq!(start_process().rotate_key(false).await.unwrap().number, 3);
+    assert_eq!(start_process().rotate_key(false).await.unwrap().0.number, 3);
+}
+
+#[tokio::test]
+async fn rotation_after_a_confirmed_one_registers_a_new_key() {
+    let (mock, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+    let start_process = || create_keyring(mock.create_client(1), directory.path());
+    let current_key = interrupt_rotation(&mock, start_process()).await;
+    start_process().confirm_rotation(current_key);
+    let (key, is_earlier_rotation) = start_process().rotate_key(false).await.unwrap();
+    assert_eq!((key.number, is_earlier_rotation), (3, false));
+}
+
+#[tokio::test]
+async fn first_key_after_a_note_derives_only_from_an_unchanged_signing_key() {
+    for (later_seed, is_derived) in [(1, true), (2, false)] {
+        let (mock, directory) = (MockCluster::start().await, tempfile::tempdir().unwrap());
+        let start_process = |file_name: &str, seed: u8| {
+            let (path, key) = (
+                directory.path().join(file_name),
+                SecretKey::from_seed([seed; 32]),
+            );
+            DetailsKeyring::new(mock.create_client(1), path, Some(&key))
+        };
+        for file_name in ["first", "second"] {
+            start_process(file_name, 1).set_up_note_cipher().unwrap();
+        }
+        start_process("first", later_seed)
+            .set_up_key()
+            .await
+            .unwrap();
+        // A machine that derived the key from the later signing key would have another content secret.
+        for (file_name, seed) in [("second", 1), ("third", 1), ("fourth", later_seed)] {
+            let result = start_process(file_name, seed).set_up_key().await;
+            assert_eq!(result.is_ok(), is_derived, "{file_name}: {result:?}");
+        }
+    }
 }
