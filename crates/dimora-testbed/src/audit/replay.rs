@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -132,6 +133,11 @@ pub struct StoredLogs {
 }
 
 impl StoredLogs {
+    pub fn list_retained_heights(&self) -> Vec<RangeInclusive<Height>> {
+        let get_range = |it: &Reader| it.get_contiguous_first_height()..=it.get_last_height();
+        self.readers.iter().map(get_range).collect()
+    }
+
     /// Reads the data directories of all nodes, which must have stopped. A hostile node alters only
     /// what it sends, so its disk has to agree too.
     pub fn open(deployment: &Deployment, violations: &Violations) -> Self {
@@ -168,11 +174,13 @@ fn compute_duplicate_percent(mut request_keys: Vec<u64>) -> f64 {
 pub fn replay_ledger(
     deployment: &Deployment,
     mut ledger: Ledger,
-    StoredLogs { readers, chains }: StoredLogs,
+    logs: StoredLogs,
     openings: &[AccountSnapshot],
     views: &mut ViewLog,
     violations: &Violations,
 ) -> Result<LedgerImage> {
+    let retained_heights = logs.list_retained_heights();
+    let StoredLogs { readers, chains } = logs;
     let accounts = openings.iter().map(|opening| Account {
         opening: *opening,
         ..Account::default()
@@ -242,5 +250,6 @@ pub fn replay_ledger(
         accounts: store.accounts,
         balance_changes: Vec::new(),
         chains,
+        retained_heights,
     })
 }

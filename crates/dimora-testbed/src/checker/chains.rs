@@ -18,16 +18,19 @@ pub(super) fn check_chains(history: &History, ledger: &LedgerImage, violations: 
             }
         }
     }
-    // A node that was down keeps old blocks that the others have pruned, with a gap after them.
-    let first_heights = ledger.chains.values().filter_map(|it| it.keys().next());
-    let first_unpruned_height = first_heights.max();
+    let ranges = &ledger.retained_heights;
+    let last_height = ranges.iter().map(|range| range.end()).max();
+    let is_retained = |height| {
+        ranges.iter().any(|range| range.contains(height))
+            || last_height.is_some_and(|last| height > last)
+    };
     for (height, hash) in &history.blocks {
         let (node, known_hash) = *known_hashes.entry(*height).or_insert((None, hash));
         if known_hash != hash {
             let source = node.map_or("another receipt".to_owned(), |node| format!("node {node}"));
             let description = format!("a receipt and {source} differ at block {height}");
             violations.add(ViolationKind::DivergedLedgers, description);
-        } else if node.is_none() && first_unpruned_height.is_some_and(|first| height > first) {
+        } else if node.is_none() && is_retained(height) {
             let description = format!("block {height} has a receipt, but no node stores it");
             violations.add(ViolationKind::LostTransfer, description);
         }

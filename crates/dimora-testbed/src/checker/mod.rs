@@ -14,6 +14,7 @@ mod transfers;
 mod violation;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use dimora_types::{
     AccountEntry, BankId, Digest, Direction, EntryKind, Height, RejectReason, Timestamp, TransferId,
@@ -35,6 +36,8 @@ pub struct LedgerImage {
     pub balance_changes: Vec<BalanceChange>,
     /// The chain hashes that each node stores, by node index. Empty for a remote cluster.
     pub chains: BTreeMap<usize, BTreeMap<Height, Digest>>,
+    /// The blocks that each node claims to hold: those after its pruning and its last snapshot.
+    pub retained_heights: Vec<RangeInclusive<Height>>,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -56,6 +56,7 @@ impl Run {
                 ],
                 balance_changes: Vec::new(),
                 chains: (0..4).map(|node| (node, chain.clone())).collect(),
+                retained_heights: vec![1..=chain.len() as u64; 4],
             },
             terms: Vec::new(),
             faults: FaultLog::default(),
@@ -213,17 +214,19 @@ fn lost_block_is_detected() {
 
 #[test]
 fn block_that_no_node_stores_is_lost_unless_a_node_has_pruned_it() {
-    for (stored_heights, expected_kinds) in [
-        ([&[1][..], &[4, 5], &[4, 5], &[4, 5]], vec![]),
-        ([&[1, 5], &[4, 5], &[4, 5], &[4, 5]], vec![]),
-        ([&[1], &[2, 4, 5], &[2, 4, 5], &[1, 5]], vec![LostTransfer]),
-        ([&[1], &[4], &[4], &[4]], vec![LostTransfer]),
+    // Node 0 was down or has joined at block 5, and the other nodes have one log.
+    for (stored_heights, retained_heights, expected_kinds) in [
+        ([&[1][..], &[4, 5]], [1..=1, 4..=5], vec![]),
+        ([&[1, 5], &[4, 5]], [5..=5, 4..=5], vec![]),
+        ([&[5], &[2, 4, 5]], [5..=5, 2..=5], vec![LostTransfer]),
+        ([&[1], &[4]], [1..=1, 4..=4], vec![LostTransfer]),
     ] {
         let mut run = Run::build_correct();
         let build_block = |height: &u64| (*height, Digest([*height as u8; 32]));
         run.history.blocks = [1, 2, 3, 4, 5].iter().map(build_block).collect();
         let chains = stored_heights.map(|heights| heights.iter().map(build_block).collect());
         run.ledger.chains = chains.into_iter().enumerate().collect();
+        run.ledger.retained_heights = retained_heights.into();
         assert_eq!(run.list_violations(), expected_kinds, "{stored_heights:?}");
     }
 }

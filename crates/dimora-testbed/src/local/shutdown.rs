@@ -42,8 +42,10 @@ impl LocalCluster {
         let (faults, mut views) = (self.faults.clone(), self.views.clone());
         let ledger = if self.scenario.cluster.pruned_log_mib.is_some() {
             let ledger = query_ledger(&self.deployment, openings, true, &mut views, violations)?;
+            let logs = self.stop_nodes(&mut usages, violations)?;
             LedgerImage {
-                chains: self.stop_nodes(&mut usages, violations)?.chains,
+                retained_heights: logs.list_retained_heights(),
+                chains: logs.chains,
                 ..ledger
             }
         } else {
