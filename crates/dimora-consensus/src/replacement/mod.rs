@@ -50,6 +50,8 @@ pub struct Replacement {
     endorsements: Endorsements,
     master_stall: MasterStall,
     self_handover: SelfHandover,
+    /// The last sample of [`dimora_watchdog::Conditions::awaited_round`].
+    awaited_round: Duration,
 
     /// For each instance, heights that the master has committed and that instance has not.
     backup_lags: Vec<ConditionTimer<Vec<Height>>>,
@@ -72,6 +74,7 @@ impl Replacement {
             endorsements: Endorsements::default(),
             master_stall: MasterStall::new(node_count),
             self_handover: SelfHandover::default(),
+            awaited_round: Duration::ZERO,
 
             backup_lags: vec![ConditionTimer::default(); env.committee.instance_count()],
             unproven_timer: ConditionTimer::default(),
@@ -92,7 +95,9 @@ impl Replacement {
     /// Peers may be in a cooldown while this node is not, so the cooldown's margin applies at all times.
     pub fn classify_master_delay(&self, env: &Environment) -> MasterDelay {
         let age = self.watchdog.measure_uncommitted_age(env.uptime());
-        if age > TOLERATED_COMMIT_AGE + self.watchdog.get_round_allowance(COMMIT_ROUND_COUNT) {
+        let allowance = self.watchdog.get_round_allowance(COMMIT_ROUND_COUNT)
+            + self.awaited_round * COMMIT_ROUND_COUNT;
+        if age > TOLERATED_COMMIT_AGE + allowance {
             MasterDelay::Stalled
         } else if age > NOMINAL_ROUND {
             MasterDelay::Late

@@ -58,6 +58,7 @@ impl Replacement {
         peers: &Peers,
         outbox: &mut Outbox,
     ) {
+        self.awaited_round = conditions.awaited_round;
         let was_cooldown_pending = self.watchdog.is_cooldown_pending();
         let finding = self.watchdog.poll_finding(conditions, env.uptime());
         let needs_commit = self.watchdog.is_cooldown_pending() != was_cooldown_pending;

@@ -95,13 +95,24 @@ enum Lag {
     SlowDisk {
         sync_ms: u64,
     },
+    /// The primary hides its votes, so the master awaits a voter with syncs of 450 ms.
+    BesideSlowVoter {
+        delay_ms: u64,
+    },
 }
 
 fn start_lag(simulation: &mut Simulation, lag: Lag) {
     let node = simulation.get_master_primary();
     let build_fault = |behavior| Fault::Hostile { node, behavior };
+    if matches!(lag, Lag::BesideSlowVoter { .. }) {
+        simulation.start_fault(build_fault(BehaviorSpec::FavorBackups));
+        let (node, delay) = (NodeId(0), from_ms(450));
+        simulation.start_fault(Fault::SlowDisk { node, delay });
+    }
     simulation.start_fault(match lag {
-        Lag::Constant { delay_ms } => build_fault(BehaviorSpec::Delay { delay_ms }),
+        Lag::Constant { delay_ms } | Lag::BesideSlowVoter { delay_ms } => {
+            build_fault(BehaviorSpec::Delay { delay_ms })
+        }
         Lag::Periodic { period_ms } => build_fault(BehaviorSpec::Stall {
             stall_ms: period_ms - 25,
             period_ms,
@@ -215,4 +226,14 @@ fn lag_outside_the_cooldown_does_not_limit_the_load() -> TestResult {
         Lag::Periodic { period_ms: 250 },
     ];
     check_lags(LARGE_DETAILS, &lags, false)
+}
+
+#[test]
+fn lag_beside_hidden_votes_and_a_slow_voter_does_not_limit_the_load() -> TestResult {
+    let traffic = Traffic {
+        entry_node: Some(NodeId(3)),
+        transfers_per_s: 14_000,
+        ..LARGE_DETAILS
+    };
+    check_lags(traffic, &[Lag::BesideSlowVoter { delay_ms: 950 }], true)
 }
