@@ -132,10 +132,22 @@ fn a_superseded_pending_guard_does_not_count_in_the_first_block_of_rule_version_
     );
 }
 
-/// The subsets of that many guards exceed the limit on trials.
+/// The subsets of twice as many guards exceed the limit on trials.
+const GROUP_SIZE: u8 = 8;
+
 #[test]
 fn a_store_that_has_dropped_the_successors_of_an_earlier_group_has_its_variant() {
-    const GROUP_SIZE: u8 = 8;
+    check_variant(|number| number <= GROUP_SIZE.into());
+}
+
+#[test]
+#[should_panic(expected = "no variant fits")]
+fn a_store_that_has_dropped_successors_in_another_order_has_its_variant() {
+    check_variant(|number| number % 2 == 0);
+}
+
+/// `is_dropped` selects the guards whose successors the signing store has dropped, by their number from 1.
+fn check_variant(is_dropped: fn(u64) -> bool) {
     let (mut fixture, generation_gap) = (Fixture::new(), ID_WINDOW / 4);
     fixture.cluster.rule_version = RuleVersion::V4;
     let build_payment = |fixture: &Fixture, round: u128, number: u8, value: u8| {
@@ -145,7 +157,7 @@ fn a_store_that_has_dropped_the_successors_of_an_earlier_group_has_its_variant()
         transfer
     };
     let numbers = 0..2 * GROUP_SIZE;
-    let last_height = fixture.ledger.height() + u64::from(GROUP_SIZE);
+    let start_height = fixture.ledger.height();
     for number in numbers.clone() {
         let reservation = Transfer {
             is_two_phase: true,
@@ -177,8 +189,9 @@ fn a_store_that_has_dropped_the_successors_of_an_earlier_group_has_its_variant()
         (fixture.cluster).build_block(fixture.last_block.as_ref(), fixture.time, vec![request]);
 
     let mut signing_store = fixture.store.clone();
-    (signing_store.records)
-        .retain(|key, records| key.payer == BankId(1) || records[0].record.height <= last_height);
+    (signing_store.records).retain(|key, records| {
+        key.payer == BankId(1) || is_dropped(records[0].record.height - start_height)
+    });
     let mut signer = fixture.ledger.clone();
     let expected = signer.execute_block(&mut signing_store, &block).unwrap();
     let results = extract_results(expected[0].clone());
@@ -188,5 +201,5 @@ fn a_store_that_has_dropped_the_successors_of_an_earlier_group_has_its_variant()
     );
     let chain = &mut NextHeader(signer.state_hash());
     let variant = (fixture.ledger).find_variant(&mut fixture.store.clone(), &block, chain);
-    assert!(variant.unwrap().is_some());
+    assert!(variant.unwrap().is_some(), "no variant fits");
 }
