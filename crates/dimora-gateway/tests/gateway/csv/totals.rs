@@ -265,6 +265,7 @@ fn whole_number_after_an_unknown_label_is_the_count_or_the_sum() {
         "Batch: 17, Antal: 3",
         "Totaal: 300",
         "This file has 3 payments",
+        "Supplier run - 3 payments",
     ] {
         import(title, 3).expect(title);
         for row_count in [2, 4] {

@@ -101,7 +101,7 @@ impl TitleNumbers<'_> {
         if self.is_followed_by_word(index) {
             // `Week 2 payments` and `Jan 10 payments` name a period.
             let follows_name = !token.starts_field
-                && !token.is_bracketed()
+                && token.gap.trim().is_empty()
                 && (is_identifier_label(phrase) || is_month_name(self.tokens[index - 1].text));
             return is_row_noun(&self.tokens[index + 1]) && !follows_name;
         }
