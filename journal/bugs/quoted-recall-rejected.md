@@ -8,6 +8,8 @@
 
 **Fix.** Neither compares them in a recall, an answer or a return. The amount is still compared, and a decision or a status request must still state none.
 
+**Cost.** A return can now name two payments: `return-names-two-payments.md`.
+
 **Dropped.** Refusing the recall. Hubs fill that element, and 0.3.0 has delivered such recalls.
 
 **Tests.** `answers_may_quote_the_recall_of_a_payment_without_identifiers`.

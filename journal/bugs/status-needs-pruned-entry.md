@@ -7,7 +7,7 @@ So did a pacs.028 through a gateway without the details secret.
 
 **Cause.** The search for the payment's entry waited for f+1 holders as long as they could exist, and passed every error on.
 
-**Fix.** An entry counts as pruned once f+1 nodes say so, of which one is correct. Its identifiers are then not compared, and neither are those that a gateway
-cannot decrypt. The UETR and the amount still are.
+**Fix.** An entry counts as pruned once f+1 nodes say so, of which one is correct. Its identifiers are then not compared, and neither are those of a status request
+that a gateway cannot decrypt (see `decision-without-details-secret.md`). The UETR and the amount still are.
 
 **Tests.** `original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned`.

@@ -89,7 +89,7 @@ async fn split_span(
     let start = end.saturating_sub(page_length).max(indexes.start);
     let Some(page) = statement.read_unpruned_entries(start..end).await? else {
         // Pruning takes the oldest entries, and may end inside the page.
-        let indexes = start.midpoint(end + 1)..indexes.end;
+        let indexes = find_first_unpruned_index(statement, start + 1..end).await?..indexes.end;
         return Ok((Vec::new(), vec![Span { indexes, heights }]));
     };
     let first_height = page.first().map_or(heights.start, |entry| entry.height);
@@ -100,6 +100,23 @@ async fn split_span(
     ];
     let parts = parts.map(|(indexes, heights)| Span { indexes, heights });
     Ok((page, parts.into()))
+}
+
+/// Returns `indexes.end` if all entries at `indexes` are pruned.
+async fn find_first_unpruned_index(
+    statement: &StatementReader,
+    mut indexes: Range<u64>,
+) -> Result<u64, ClientError> {
+    // Most pruned pages are pruned to their end, which the first read shows.
+    let mut index = indexes.end.saturating_sub(1);
+    while !indexes.is_empty() {
+        match statement.read_unpruned_entries(index..index + 1).await? {
+            Some(_) => indexes.end = index,
+            None => indexes.start = index + 1,
+        }
+        index = indexes.start.midpoint(indexes.end);
+    }
+    Ok(indexes.end)
 }
 
 /// Returns those incoming reservations of `keys` that are among the last entries of the bank's accounts.

@@ -390,6 +390,11 @@ pub enum Problem {
     #[error("the payment has left the id window, so a later one may have its id")]
     ExpiredOriginal,
     #[error(
+        "its identifiers cannot be compared with the payment's, because this gateway cannot use the \
+         details secret; copy the current secret file to it, and send the message again"
+    )]
+    UnusableDetailsSecret,
+    #[error(
         "OrgnlMsgId names an incoming payment, and a forwarded one that was rejected for that MsgId; \
          to ask for the incoming one, name its payer in InstdAgt"
     )]

@@ -226,19 +226,19 @@ async fn load_reservations(
     let window_start = read_wall_clock().saturating_sub(cluster.id_window());
     entries.retain(|entry| entry.time > window_start);
     let resolved_entries = resolve_entries(banks, entries, std::convert::identity).await;
-    for resolved in skip_without_secret(resolved_entries)? {
+    for resolved in skip_without_secret(resolved_entries)?.unwrap_or_default() {
         delivered.record_entry(&resolved, &cluster);
     }
     Ok(())
 }
 
-/// A gateway without the details secret compares no identifiers, and still gives statuses.
-fn skip_without_secret<T>(result: Result<Vec<T>, ClientError>) -> Result<Vec<T>, ClientError> {
+/// Returns `None` if `result` has failed for lack of the details secret.
+fn skip_without_secret<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
     match result {
         Err(ClientError::DetailsKeyMissing { .. } | ClientError::DetailsSecretFile { .. }) => {
-            Ok(Vec::new())
+            Ok(None)
         }
-        result => result,
+        result => result.map(Some),
     }
 }
 
@@ -263,17 +263,32 @@ async fn check_identifiers(
         }
     }
     let mut payments = HashMap::new();
+    let mut unreadable_keys = HashSet::new();
     for (currency, targets) in targets {
         let entries = find_entries(banks.client(), currency, targets).await?;
+        let keys: Vec<_> = (entries.iter())
+            .filter_map(|it| get_transfer_key(it, own_bank))
+            .collect();
         let pairs = resolve_entries(banks, entries, move |resolved| {
             let key = get_transfer_key(&resolved.entry, own_bank);
             (key, OriginalPayment::from_entry(&resolved))
         });
-        payments.extend(skip_without_secret(pairs.await)?);
+        match skip_without_secret(pairs.await)? {
+            Some(pairs) => payments.extend(pairs),
+            None => unreadable_keys.extend(keys),
+        }
     }
     for item in items.iter_mut().filter(|it| it.entry_height.is_some()) {
-        if let Some(payment) = payments.get(&Some(item.get_original_key(own_bank))) {
+        let key = item.get_original_key(own_bank);
+        // A status request has no effect, so it is answered without the comparison.
+        let has_effect = matches!(
+            item.exception.action,
+            ExceptionAction::Resolve(_) | ExceptionAction::Send(_)
+        );
+        if let Some(payment) = payments.get(&Some(key)) {
             item.check_payment(payment);
+        } else if has_effect && unreadable_keys.contains(&key) {
+            item.problem = Some(Problem::UnusableDetailsSecret);
         }
     }
     Ok(())
@@ -282,10 +297,14 @@ async fn check_identifiers(
 /// The order of a message's transactions means nothing, so neither decision may win.
 fn refuse_opposite_decisions(items: &mut [&mut CheckedException], own_bank: BankId) {
     let get_decision = |item: &CheckedException| match item.exception.action {
-        ExceptionAction::Resolve(decision) if item.problem.is_none() => Some((
-            item.get_original_key(own_bank),
-            decision == Decision::Accept,
-        )),
+        ExceptionAction::Resolve(decision)
+            if matches!(item.problem, None | Some(Problem::UnusableDetailsSecret)) =>
+        {
+            Some((
+                item.get_original_key(own_bank),
+                decision == Decision::Accept,
+            ))
+        }
         _ => None,
     };
     let positions: HashMap<_, _> = (items.iter())

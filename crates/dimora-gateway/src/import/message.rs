@@ -90,6 +90,7 @@ impl Rejection {
             Some(Problem::Currency(_)) => ("invalid_amount", "AM03"),
             Some(Problem::OtherOriginal { .. }) => ("other_original", "NOOR"),
             Some(Problem::UnknownOriginal | Problem::ExpiredOriginal) => ("not_found", "NOOR"),
+            Some(Problem::UnusableDetailsSecret) => ("details_secret_unusable", "NARR"),
             _ => (INVALID_TRANSACTION.reason, INVALID_TRANSACTION.iso_reason),
         };
         Self {
@@ -371,10 +372,15 @@ impl Planner {
         let (exception, bank) = (&checked.exception, checked.bank);
         let original_id = exception.original_id;
         if let Some(problem) = checked.problem.take() {
+            // The transaction may be valid, so its id must stay unused.
+            let is_retryable = matches!(problem, Problem::UnusableDetailsSecret);
             let rejection = Rejection::new(&problem.at(Location::Exception(exception.position)));
             let ExceptionAction::Send(linked) = &exception.action else {
                 return Action::Refuse(exception.stated.uetr.or(Some(original_id)), rejection);
             };
+            if is_retryable {
+                return Action::Refuse(exception.stated.uetr, rejection);
+            }
             let id = linked.id.derive_transfer_id(bank);
             return Action::Reject(self.build_invalid_transfer(id, linked.dates), rejection);
         }

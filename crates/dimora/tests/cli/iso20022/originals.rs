@@ -159,6 +159,97 @@ fn original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned() 
 }
 
 #[test]
+fn original_just_after_the_pruned_entries_is_compared() {
+    let fixture = start_cluster_with_pruning_nodes(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let heights: Vec<_> = (0..20).map(|_| send_payment(&fixture)).collect();
+    let payment = build_pacs008(&build_payment(1, PAYEE, ""));
+    assert_eq!(payer.send_transaction(&payment), "ACSC");
+    // The original is in the first half of the page in which pruning ends.
+    let transfers = (100..200).map(
+        |it| json!({"id": format_id(it), "payee": "bank-2", "amount": "1", "currency": "EUR"}),
+    );
+    let body = json!({"transfers": Vec::from_iter(transfers)});
+    payer.post_json("/v1/bulk-transfers", &body, 200);
+    let action = format!("set-retention --prune-below-height {}", heights[19]);
+    execute_command(&fixture, &action).expect_code(0);
+    (0..4).for_each(|node| wait_until_pruned(&fixture, node, heights[0]));
+
+    let original = format_uetr(1) + &build_agent("InstdAgt", PAYER);
+    for (id, expected) in [("E2", "RJCT NOOR"), ("E1", "ACSC")] {
+        let original = format!("<OrgnlEndToEndId>{id}</OrgnlEndToEndId>{original}");
+        let message = build_return(id, &original, "1");
+        assert_eq!(payee.send_transaction(&message), expected);
+    }
+}
+
+#[test]
+fn gateway_without_the_details_secret_executes_nothing_that_it_cannot_compare() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    for number in [1, 2] {
+        let payment = build_pacs008(&build_payment(number, PAYEE, INSTANT));
+        assert_eq!(payer.send_transaction(&payment), "ACSP");
+    }
+    (fixture.run_as_bank(2, "account details-key --rotate")).expect_code(0);
+    let options = "--key banks/bank-2.key --details-secret absent.secret";
+    let without_secret = Gateway::start_with_options(&fixture, options);
+    let address = build_agent("InstdAgt", PAYER);
+    let [correct, ambiguous] = ["E1", "E2"].map(|id| {
+        let uetr = format_uetr(1);
+        format!("<OrgnlEndToEndId>{id}</OrgnlEndToEndId>{uetr}{address}")
+    });
+    let expect_pending = |message: String| {
+        let report = without_secret.post_message("", &message, 200);
+        assert_eq!(report.get_text("TxSts"), "PDNG", "{report:?}");
+        assert!(report.0.contains("details_secret_unusable"), "{report:?}");
+    };
+    expect_pending(build_decision(&ambiguous, "ACCP", ""));
+    expect_pending(build_decision(&ambiguous, "RJCT", ""));
+    let opposite_decisions = build_decisions(&format!(
+        "<TxInfAndSts>{correct}<TxSts>ACCP</TxSts></TxInfAndSts>\
+         <TxInfAndSts>{}{address}<TxSts>RJCT</TxSts></TxInfAndSts>",
+        format_uetr(1)
+    ));
+    let report = without_secret.post_message("", &opposite_decisions, 200);
+    assert_eq!(report.list_statuses(), ["PDNG FF01"; 2]);
+    let request = build_status_request(&format_uetr(1));
+    assert_eq!(payer.send_transaction(&request), "ACSP");
+    let without_identifiers = build_decision(&(format_uetr(2) + &address), "ACCP", "");
+    assert_eq!(
+        without_secret.send_transaction(&without_identifiers),
+        "ACSC"
+    );
+
+    // Neither the payment nor the `RtrId` has a final status from those refusals.
+    let decision = build_decision(&correct, "ACCP", "");
+    assert_eq!(payee.send_transaction(&decision), "ACSC");
+    let return_message = build_return("R1", &correct, "1");
+    expect_pending(return_message.clone());
+    assert_eq!(payee.send_transaction(&return_message), "ACSC");
+}
+
+#[test]
+#[should_panic(expected = "a return that names two payments has settled")]
+fn return_with_the_end_to_end_id_of_another_payment_is_refused() {
+    let fixture = Fixture::start_cluster(4);
+    let [payer, payee] = start_gateways(&fixture);
+    let body = json!({"id": format_id(1), "payee": "bank-2", "amount": "10", "currency": "EUR"});
+    payer.post_json("/v1/transfers", &body, 200);
+    let payment = build_pacs008(&build_payment(2, PAYEE, ""));
+    assert_eq!(payer.send_transaction(&payment), "ACSC");
+    let (delivered, _) = payee.watch_messages("").next().unwrap();
+    assert_eq!(delivered.get_text("EndToEndId"), "NOTPROVIDED");
+    let original = build_original_group(&delivered) + "<OrgnlEndToEndId>E2</OrgnlEndToEndId>";
+    let status = payee.send_transaction(&build_return("R1", &original, "10"));
+    assert_ne!(
+        status, "ACSC",
+        "a return that names two payments has settled"
+    );
+    assert_eq!(status, "RJCT NOOR");
+}
+
+#[test]
 fn contradicting_statuses_decide_nothing_and_spare_the_other_transactions() {
     let fixture = Fixture::start_cluster(4);
     let [payer, payee] = start_gateways(&fixture);
