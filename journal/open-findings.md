@@ -58,6 +58,8 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A conflict's `first_status` stays `pending` | Not attempted; it needs a ledger rule (`bugs/conflict-stays-pending.md`) | `conflict_with_a_pending_transfer_follows_its_rejection` |
 | A bulk mixes closed and open creation times | Not redating only moves the rejection (`bugs/bulk-order-after-stale-key.md`) | `bulk_call_with_a_closed_and_an_open_time_executes_in_order` |
 | Headers, outcomes and entries of a pruned ledger after a resumption or a join | Nothing that one node holds proves them (`coverage.md`, `bugs/receipts-after-a-pruned-resumption.md`) | `disasters::pruned_sources`, `node_regains_the_headers_of_its_older_blocks_after_all_peers_have_pruned_block_1`, `lost_entries_of_retained_blocks_are_not_refused_as_pruned` |
+| The peers' oldest block is a node's only missing one; a refill waits for a silent peer | `coverage.md` | `the_only_missing_block_is_awaited_if_it_is_the_oldest_of_the_peers`; **none** |
+| A node that catches up takes 672 to 716 MiB, in 0.3.0 too, against the 600 of 0.2.0's overload | Not attempted | **none** |
 | Rare blocks of rule version 4 have no variant | `bugs/block-with-two-results.md`, `bugs/many-superseded-guards.md` | `a_store_that_has_dropped_successors_in_another_order_has_its_variant` |
 | A feed waits for the rebuild after a resumption | The entry at its cursor is what detects a rollback | `feed_delivers_a_new_credit_while_the_entry_at_its_cursor_is_not_ready` |
 | Old copies count as current disks | Without a later input they have the same bytes (`bugs/old-copies-count-as-complete.md`) | `old_copies_of_disks_do_not_prove_a_plan_complete` |
