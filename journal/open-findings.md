@@ -55,6 +55,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A paid id is rewritten; a payment without a UETR comes under a new `MsgId` after the window | New ids of that kind are refused, and a guard covers the window (`bugs/convertible-id.md`, `bugs/uetr-gained-or-lost.md`) | `paid_id_that_becomes_a_serial_number_is_not_paid_again`, `transaction_without_a_uetr_keeps_its_id_in_another_message` |
 | A rewritten id is in flight while its payee's branch registers | A guard under the head office paid twice beside programs of 0.3.0 (`bugs/released-repeat-to-branch.md`). By reading | **none** |
 | A decision names only a reused `MsgId` | It has the bytes of one for the later payment (`bugs/reused-id-confirms-expired.md`) | **none** |
+| A return of a payment without identifiers states another's | Refusing it rejected returns that quote a delivered recall. An exact fix must scan the account for that recall (`bugs/quoted-recall-rejected.md`) | `return_with_the_end_to_end_id_of_another_payment_is_refused` |
 | A conflict's `first_status` stays `pending` | Not attempted; it needs a ledger rule (`bugs/conflict-stays-pending.md`) | `conflict_with_a_pending_transfer_follows_its_rejection` |
 | A bulk mixes closed and open creation times | Not redating only moves the rejection (`bugs/bulk-order-after-stale-key.md`) | `bulk_call_with_a_closed_and_an_open_time_executes_in_order` |
 | Headers, outcomes and entries of a pruned ledger after a resumption or a join | Nothing that one node holds proves them (`coverage.md`, `bugs/receipts-after-a-pruned-resumption.md`) | `disasters::pruned_sources`, `node_regains_the_headers_of_its_older_blocks_after_all_peers_have_pruned_block_1`, `lost_entries_of_retained_blocks_are_not_refused_as_pruned` |
