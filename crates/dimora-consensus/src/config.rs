@@ -50,9 +50,8 @@ pub struct Config {
     /// it must hold more than 5 s (W1). The burst of accepted proposals is half of it, and a node
     /// stops voting when its log is twice as far behind (W8).
     pub proposal_window: Height,
-    /// The bytes that a node admits to its own lane before they are executed. Other nodes ack as
-    /// much, store twice as much of that lane, and four times as much if it is certified. What waits for
-    /// the master is added to each of these limits.
+    /// The unexecuted bytes that a node acks of one lane. It stores twice as much of that lane, and four
+    /// times as much if it is certified. What waits for the master is added to each of these limits.
     pub lane_budget_bytes: usize,
     /// The factor by which that budget has been raised for a large machine. The limits on the rate of the
     /// f busiest lanes do not grow with it.
@@ -64,6 +63,12 @@ pub struct Config {
 }
 
 impl Config {
+    /// Returns the unanswered bytes that a node admits to its own lane, which is what its peers store.
+    /// They include the time before the acks and after the execution, which the lane's budget does not.
+    pub fn get_admission_budget_bytes(&self) -> usize {
+        2 * self.lane_budget_bytes
+    }
+
     /// Returns the admission window of an idle lane. All lanes together start with a sixteenth of one
     /// budget, which a small cluster settles in about 200 ms.
     pub fn get_initial_window_bytes(&self, node_count: usize) -> usize {

@@ -96,7 +96,7 @@ impl Mempool {
         let byte_count = request.encoded_len();
         let unsealed_bytes = self.queue.queued_bytes() + self.resends.held_bytes();
         let sealed_bytes = lane.store().pending_bytes() + lane.count_unexecuted_bytes();
-        let budget_bytes = env.config.lane_budget_bytes + lane.allowance_bytes();
+        let budget_bytes = env.config.get_admission_budget_bytes() + lane.allowance_bytes();
         if sealed_bytes + unsealed_bytes + byte_count > budget_bytes {
             return Admission::Overloaded;
         }
@@ -117,7 +117,7 @@ impl Mempool {
     /// Takes a request that has passed admission, or this node's own evidence.
     pub fn queue_request(&mut self, env: &Environment, request: Arc<SignedRequest>) {
         self.queue
-            .push_request(request, env.node, env.config.lane_budget_bytes);
+            .push_request(request, env.node, env.config.get_admission_budget_bytes());
     }
 
     pub fn set_certification_time(&mut self, time: CertificationTime) {

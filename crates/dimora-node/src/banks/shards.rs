@@ -59,7 +59,7 @@ impl Shards {
         let metrics = &context.metrics;
         let limits = ServiceLimits::new(
             config.bank_limits,
-            config.consensus.lane_budget_bytes,
+            config.consensus.get_admission_budget_bytes(),
             config.machine_scale,
             metrics.queue_delays.clone(),
             |name, capacity| metrics.limits.create(name, capacity),

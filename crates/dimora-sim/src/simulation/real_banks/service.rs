@@ -50,7 +50,7 @@ impl Simulation {
         let queue_delays = QueueDelays::new(create_limit);
         let limits = ServiceLimits::new(
             real_banks.limits,
-            self.config.consensus.lane_budget_bytes,
+            self.config.consensus.get_admission_budget_bytes(),
             NonZeroUsize::MIN,
             queue_delays.clone(),
             create_limit,
