@@ -68,6 +68,8 @@ pub struct BlockSync {
     /// Set from the start, and from being far behind, until the node votes and needs no range.
     is_rejoining: bool,
     needs_ranges: bool,
+    /// Set if f+1 peers claim a commit certificate that covers the next block. A restart loses them.
+    is_next_block_committed: bool,
     is_pause_requested: bool,
 }
 
@@ -86,6 +88,7 @@ impl BlockSync {
             is_far_behind: false,
             is_rejoining: true,
             needs_ranges: false,
+            is_next_block_committed: false,
             is_pause_requested: false,
         }
     }
@@ -101,9 +104,10 @@ impl BlockSync {
     }
 
     /// Returns true while the node still fetches the blocks that it has missed. It does not vote meanwhile,
-    /// because it could ack no batch, and its peers would count it towards their quorum.
+    /// because it could ack no batch, and its peers would count it towards their quorum. It does vote while
+    /// no commit certificate covers those blocks: they may have no other proof, and the next commit may need it.
     pub fn is_rejoining(&self) -> bool {
-        self.is_rejoining && self.needs_ranges
+        self.is_rejoining && self.needs_ranges && self.is_next_block_committed
     }
 
     pub fn target_height(&self) -> Height {
@@ -159,7 +163,7 @@ impl BlockSync {
         let delivery = local.delivery();
         let height = delivery.height();
         let window = local.env.config.proposal_window;
-        self.target_height = find_target_height(local);
+        self.target_height = find_claimed_height(local, get_voted_height);
         self.is_far_behind =
             self.target_height.max(delivery.committed_height()) > height + 2 * window;
 
@@ -171,6 +175,7 @@ impl BlockSync {
 
         let needs_ranges = self.target_height > height + get_start_distance(delivery).min(window);
         self.needs_ranges = needs_ranges;
+        self.is_next_block_committed = find_claimed_height(local, get_committed_height) > height;
         let has_rejoined = local.env.is_voting() && !needs_ranges;
         self.is_rejoining = self.is_far_behind || self.is_rejoining && !has_rejoined;
         if self.is_paused() {
@@ -311,10 +316,15 @@ fn collect_next_block_claims(local: LocalState) -> NextBlockClaims {
     }
 }
 
-fn find_target_height(local: LocalState) -> Height {
+/// Returns the greatest height that f+1 responsive peers claim.
+fn find_claimed_height(local: LocalState, get_height: fn(&Progress) -> Height) -> Height {
     let announcements = local.peers.get_responsive(local.env.uptime());
-    let claims = announcements.map(|(_, progress)| get_voted_height(progress));
+    let claims = announcements.map(|(_, progress)| get_height(progress));
     find_nth_highest(claims, local.env.committee.weak_quorum()).unwrap_or(0)
+}
+
+fn get_committed_height(progress: &Progress) -> Height {
+    progress.instances[InstanceId::MASTER.index()].committed_height
 }
 
 /// Returns a peer's block height as far as the master's votes reach. A correct peer that has missed a

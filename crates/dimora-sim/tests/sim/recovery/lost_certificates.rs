@@ -1,8 +1,8 @@
-//! A restart loses the lanes' certificates, and a forked lane cannot form them again.
+//! A restart loses certificates: those of the lanes, which a forked lane cannot form again, and the master's.
 
 use dimora_consensus::CutContext;
 use dimora_sim::adversary::{Behavior, Context, Verdict};
-use dimora_sim::{CrashKind, Simulation, Violation};
+use dimora_sim::{CrashKind, Load, Simulation, SimulationConfig, Violation};
 use dimora_types::{Batch, InstanceId, NodeId, PeerMessage, Rule};
 
 use crate::recovery::lane_epochs::EndFirstEpoch;
@@ -149,4 +149,37 @@ fn master_stays_although_a_backup_has_committed_a_batch_that_has_lost_its_certif
     })?;
     handle.stop(behavior);
     cluster.check_replacements(&[])
+}
+
+/// The blocks that the node lacks have no replies, so only a new commit can prove them.
+#[test]
+fn rejoining_node_votes_if_its_missing_blocks_have_no_proof() -> TestResult {
+    for node_count in [4, 7] {
+        let config = SimulationConfig::new(1, node_count).with_interval(from_ms(20));
+        let mut simulation = Simulation::new(config);
+        let nodes: Vec<_> = simulation.committee().nodes().collect();
+        let (restarted, stopped) = nodes.split_at(simulation.committee().quorum());
+        let lagging = restarted[restarted.len() - 1];
+        let load = simulation.start_load(Load::new(100.0));
+        simulation.run_for(from_s(1))?;
+        simulation.crash_node(lagging, CrashKind::Kill);
+        let start_filter = |node: &NodeId| {
+            let handle = simulation.get_adversary(*node).clone();
+            let filter = DropInputs(|message| matches!(message, PeerMessage::Reply(_)));
+            (handle.start_custom(Box::new(filter)), handle)
+        };
+        let filters: Vec<_> = nodes.iter().map(start_filter).collect();
+        let end_height = simulation.history().height() + 150;
+        assert!(simulation.run_until(from_s(10), |it| it.history().height() >= end_height)?);
+        simulation.stop_load(load);
+        for node in restarted.iter().chain(stopped).filter(|it| **it != lagging) {
+            simulation.crash_node(*node, CrashKind::Kill);
+        }
+        filters.iter().for_each(|(id, handle)| handle.stop(*id));
+        restarted.iter().for_each(|it| simulation.start_node(*it));
+        let has_caught_up = |it: &Simulation| get_block_height(it, lagging) > end_height;
+        assert!(simulation.run_until(from_s(10), has_caught_up)?);
+        simulation.check_progress(from_s(10))?;
+    }
+    Ok(())
 }
