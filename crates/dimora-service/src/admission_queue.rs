@@ -42,8 +42,8 @@ pub enum Verdict {
 pub struct AdmissionQueue {
     waiting: FairQueue,
     refused: VecDeque<(Submission, Refusal)>,
-    /// While the node cannot order requests, the offset of each connection's last barrier.
-    held_barriers: Option<BTreeMap<ConnectionId, u64>>,
+    /// While the node cannot order requests, each connection's last barrier of either class.
+    held_barriers: Option<BTreeMap<(ConnectionId, bool), Barrier>>,
     window: WindowUsage,
     steady_rate: SteadyRate,
     verifying: VerificationBacklog,
@@ -96,7 +96,8 @@ impl AdmissionQueue {
 
     pub fn handle_close(&mut self, connection: ConnectionId) {
         if let Some(held_barriers) = &mut self.held_barriers {
-            held_barriers.remove(&connection);
+            held_barriers.remove(&(connection, false));
+            held_barriers.remove(&(connection, true));
         }
     }
 
@@ -108,8 +109,7 @@ impl AdmissionQueue {
 
     /// Takes each block once. It gives no verdict.
     pub fn handle_block(&mut self, block: &FinishedBlock) {
-        let outcomes = block.get_executed().outcomes.iter();
-        (self.waiting).record_executions(outcomes.map(|it| it.submitter));
+        self.waiting.record_block(block.get_executed());
     }
 
     /// Takes the core's window whenever that may have changed.
@@ -121,7 +121,7 @@ impl AdmissionQueue {
     /// Takes each status of the core, which is also the timer. They must be at most 100 ms apart.
     pub fn handle_status(&mut self, status: &ReplicaStatus, now: Instant) {
         (self.certification_ms).set_usage(status.certification_delay_ms as usize);
-        self.waiting.set_quorum(status.quorum as usize);
+        self.waiting.record_status(status);
         self.window_bytes.set_usage(self.window.limit_bytes);
         (self.steady_rate).finish_period(self.waiting.byte_count(), now);
         let period = MIN_PERIOD.max(Duration::from_millis(status.certification_baseline_ms));
@@ -130,8 +130,8 @@ impl AdmissionQueue {
             self.refuse_submissions(submissions, &refusal);
             self.held_barriers.get_or_insert_default();
         } else if let Some(held_barriers) = self.held_barriers.take() {
-            for (connection, offset) in held_barriers {
-                self.handle_barrier(None, Barrier { connection, offset });
+            for barrier in held_barriers.into_values() {
+                self.handle_barrier(None, barrier);
             }
         } else if now >= self.period_started_at + period * 9 / 10 {
             self.finish_period(period, now);
@@ -145,7 +145,8 @@ impl AdmissionQueue {
         }
         while let Some(barrier) = self.waiting.pop_passed_barrier() {
             match &mut self.held_barriers {
-                Some(held_barriers) => held_barriers.insert(barrier.connection, barrier.offset),
+                Some(held_barriers) => held_barriers
+                    .insert((barrier.connection, barrier.follows_resolutions()), barrier),
                 None => return Some(Verdict::ReturnBarrier(barrier)),
             };
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dimora_types::{Digest, Refusal};
+use dimora_types::{Digest, RESOLUTION_BARRIER_FLAG, Refusal};
 
 use crate::receipts::Receipts;
 use crate::submission::Submission;
@@ -16,6 +16,12 @@ pub struct ConnectionId(pub u64);
 pub struct Barrier {
     pub connection: ConnectionId,
     pub offset: u64,
+}
+
+impl Barrier {
+    pub(crate) fn follows_resolutions(&self) -> bool {
+        self.offset & RESOLUTION_BARRIER_FLAG != 0
+    }
 }
 
 /// An effect for a connection that has closed is dropped.

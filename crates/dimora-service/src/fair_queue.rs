@@ -1,16 +1,24 @@
-//! One queue of requests per member. The member that has been served the fewest bytes in about the last
+//! The order of the waiting requests. The member that has been served the fewest bytes in about the last
 //! second goes first, so one below its fair share does not wait for a round of the others.
 //!
 //! A busy member uses f+2 nodes, so its requests in all lanes count. Otherwise a member with one entry node
 //! would get only a part of that share. A hostile lane can order a member's old requests again, so the
 //! usage is at most f+2 times what this node has served.
+//!
+//! A reservation also charges its payer for the resolution. That is then **prepaid**, and goes ahead of other
+//! requests, so an overload sheds new payments and completes those that it has begun. A member's resolutions have a
+//! queue of their own, so that they do not wait behind its other requests.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use dimora_types::Submitter;
+use dimora_consensus::compute_window_bytes;
+use dimora_storage::ExecutedBlock;
+use dimora_types::{NodeId, ReplicaStatus, Submitter};
 use foldhash::HashMap;
 
 use crate::effect::Barrier;
+use crate::request_queue::RequestQueue;
+use crate::resolution_credits::ResolutionCredits;
 use crate::submission::Submission;
 
 /// A member's usage loses this fraction per period.
@@ -19,40 +27,38 @@ const DECAY_DIVISOR: usize = 10;
 /// Small requests go before large ones of equally busy members. Without the limit a large one would starve.
 const MAX_SIZE_PENALTY_BYTES: usize = 1024;
 
-/// A member that is not served in this many periods of an overload has all of its requests refused.
-const MAX_UNSERVED_PERIOD_COUNT: u32 = 4;
-
-/// A member keeps the requests that it is served in this many periods.
-const KEPT_PERIOD_COUNT: usize = 2;
-
-/// A further barrier of a member is returned at once. A client has a few per connection.
-const MAX_BARRIER_COUNT: usize = 256;
+/// Prepaid resolutions get at most this many times the bytes of the other requests, while both wait.
+const PREPAID_WEIGHT: usize = 3;
 
 #[derive(Default)]
-struct MemberQueue {
-    submissions: VecDeque<Submission>,
-    /// Each waits until `total_served_count` has reached its number.
-    barriers: VecDeque<(usize, Barrier)>,
-    total_served_count: usize,
+struct MemberState {
+    /// Indexed by whether the requests are resolutions.
+    queues: [RequestQueue; 2],
     usage_bytes: usize,
     /// The same for its executed requests of all lanes, each of which counts as `last_request_bytes`.
     cluster_usage_bytes: usize,
     last_request_bytes: usize,
-    /// The requests that have waited since the previous period.
-    old_count: usize,
-    /// In the current period, and in the previous one. Certificates come in bursts, so the greater counts.
-    served_count: usize,
-    previous_served_count: usize,
-    unserved_period_count: u32,
+    /// The charge for the resolutions of its executed reservations.
+    reservation_bytes: usize,
+    /// Its prepaid resolutions, which rank it only among those.
+    prepaid_bytes: usize,
 }
+
+/// The queues that have requests, by rank and then by turn. Each is a member and an index of its `queues`.
+type Schedule = BTreeMap<(usize, u64), (Submitter, usize)>;
 
 #[derive(Default)]
 pub struct FairQueue {
     /// The members that have requests or a usage.
-    members: HashMap<Submitter, MemberQueue>,
-    /// The members that have requests, by rank and then by turn.
-    schedule: BTreeMap<(usize, u64), Submitter>,
+    members: HashMap<Submitter, MemberState>,
+    schedule: Schedule,
+    /// The queues whose next request is prepaid.
+    prepaid_schedule: Schedule,
+    /// The prepaid bytes that have gone ahead of `schedule`, less [`PREPAID_WEIGHT`] times what that was served.
+    overtaking_bytes: usize,
+    credits: ResolutionCredits,
     turn_count: u64,
+    own_lane: Option<NodeId>,
     /// The number of nodes that a busy member uses.
     max_node_count: usize,
     byte_count: usize,
@@ -63,7 +69,7 @@ pub struct FairQueue {
 
 impl FairQueue {
     pub fn is_empty(&self) -> bool {
-        self.schedule.is_empty()
+        self.schedule.is_empty() && self.prepaid_schedule.is_empty()
     }
 
     pub fn byte_count(&self) -> usize {
@@ -78,37 +84,54 @@ impl FairQueue {
     pub fn push_submission(&mut self, submission: Submission) {
         self.byte_count += submission.request.encoded_len();
         let submitter = submission.request.submitter();
-        let member = self.members.entry(submitter).or_default();
-        member.submissions.push_back(submission);
-        if member.submissions.len() == 1 {
-            self.schedule_member(submitter);
+        let index = usize::from(submission.count_resolutions() > 0);
+        let queue = &mut self.members.entry(submitter).or_default().queues[index];
+        let was_empty = queue.is_empty();
+        queue.push_submission(submission);
+        if was_empty {
+            self.schedule_queue(submitter, index);
         }
     }
 
-    /// Puts `barrier` behind the requests of `submitter`.
+    /// Puts `barrier` behind the resolutions of `submitter` if it has their flag, and else behind its other requests.
     pub fn push_barrier(&mut self, submitter: Option<Submitter>, barrier: Barrier) {
-        match submitter.and_then(|it| self.members.get_mut(&it)) {
-            Some(member)
-                if !member.submissions.is_empty() && member.barriers.len() < MAX_BARRIER_COUNT =>
-            {
-                let served_count = member.total_served_count + member.submissions.len();
-                member.barriers.push_back((served_count, barrier));
-            }
-            _ => self.passed_barriers.push_back(barrier),
+        let member = submitter.and_then(|it| self.members.get_mut(&it));
+        let is_queued = member.is_some_and(|member| {
+            // A client without the flag has one send window for both.
+            let index = usize::from(barrier.follows_resolutions() || member.queues[0].is_empty());
+            member.queues[index].push_barrier(barrier)
+        });
+        if !is_queued {
+            self.passed_barriers.push_back(barrier);
         }
     }
 
-    pub fn set_quorum(&mut self, quorum: usize) {
-        self.max_node_count = quorum / 2 + 2;
+    pub fn record_status(&mut self, status: &ReplicaStatus) {
+        self.own_lane = Some(status.node);
+        self.max_node_count = status.quorum as usize / 2 + 2;
+        self.credits.set_node_count(self.max_node_count);
     }
 
-    /// Takes the submitter of each request of an executed block.
-    pub fn record_executions(&mut self, submitters: impl Iterator<Item = Submitter>) {
+    pub fn record_block(&mut self, block: &ExecutedBlock) {
+        for &(payer, payee) in &block.reservations {
+            self.credits.record_reservation(payee);
+            if let Some(member) = self.members.get_mut(&Submitter::Bank(payer)) {
+                member.reservation_bytes += compute_window_bytes(0, 1);
+            }
+        }
         if self.members.is_empty() {
             return;
         }
-        for submitter in submitters {
-            if let Some(member) = self.members.get_mut(&submitter) {
+        let mut resolving_indexes = block.resolving_indexes.iter().peekable();
+        for (index, outcome) in (0..).zip(&block.outcomes) {
+            let mut has_resolved = false;
+            while resolving_indexes.next_if_eq(&&index).is_some() {
+                has_resolved = true;
+                if self.own_lane == Some(outcome.lane) {
+                    self.credits.refund_resolution(outcome.submitter);
+                }
+            }
+            if !has_resolved && let Some(member) = self.members.get_mut(&outcome.submitter) {
                 member.cluster_usage_bytes += member.last_request_bytes;
             }
         }
@@ -120,109 +143,133 @@ impl FairQueue {
 
     /// Returns the window bytes of the request that is served next.
     pub fn get_next_bytes(&self) -> Option<usize> {
-        let (_, submitter) = self.schedule.first_key_value()?;
-        let next = self.members.get(submitter)?.submissions.front()?;
-        Some(next.get_window_bytes())
+        self.get_first_bytes(match self.is_prepaid_next() {
+            true => &self.prepaid_schedule,
+            false => &self.schedule,
+        })
     }
 
     pub fn pop_submission(&mut self) -> Option<Submission> {
-        let (_, submitter) = self.schedule.pop_first()?;
+        let is_prepaid = self.is_prepaid_next();
+        let (_, (submitter, index)) = match is_prepaid {
+            true => self.prepaid_schedule.pop_first()?,
+            false => self.schedule.pop_first()?,
+        };
         let member = self.members.get_mut(&submitter)?;
-        let submission = member.pop_submission()?;
-        member.pass_barriers(&mut self.passed_barriers);
-        self.schedule_member(submitter);
+        let submission = member.queues[index].pop_submission()?;
+        member.queues[index].pass_barriers(&mut self.passed_barriers);
+        let byte_count = submission.get_window_bytes();
+        if is_prepaid {
+            member.prepaid_bytes += byte_count;
+            (self.credits).charge_resolutions(submitter, submission.count_resolutions());
+            self.overtaking_bytes += byte_count;
+        } else {
+            member.last_request_bytes = byte_count;
+            member.usage_bytes += byte_count;
+            self.overtaking_bytes =
+                (self.overtaking_bytes).saturating_sub(PREPAID_WEIGHT * byte_count);
+        }
+        self.schedule_queue(submitter, index);
+        if self.schedule.is_empty() {
+            self.overtaking_bytes = 0;
+        }
         self.byte_count -= submission.request.encoded_len();
         self.has_served = true;
         Some(submission)
     }
 
-    /// Starts a new period. If `is_overloaded`, a member with a request that has waited for the whole
-    /// period keeps twice as many as it is served per period. Returns the newer ones, each member's oldest first.
+    /// Starts a new period. Returns the requests that [`RequestQueue::finish_period`] does not keep.
     pub fn finish_period(&mut self, is_overloaded: bool) -> Vec<Submission> {
         self.has_served = false;
-        self.members.retain(|_, member| {
-            member.usage_bytes -= member.usage_bytes.div_ceil(DECAY_DIVISOR);
-            member.cluster_usage_bytes -= member.cluster_usage_bytes.div_ceil(DECAY_DIVISOR);
-            if member.submissions.is_empty() {
-                member.previous_served_count = std::mem::take(&mut member.served_count);
-            }
-            member.usage_bytes > 0 || !member.submissions.is_empty()
-        });
+        self.credits.finish_period();
         let mut excess = Vec::new();
-        for submitter in std::mem::take(&mut self.schedule).into_values() {
-            if let Some(member) = self.members.get_mut(&submitter) {
-                member.finish_period(is_overloaded, &mut excess);
-                member.pass_barriers(&mut self.passed_barriers);
-            }
-            self.schedule_member(submitter);
-        }
+        self.members.retain(|_, member| {
+            member.decay_usage();
+            let empty_queues = member.queues.iter_mut().filter(|it| it.is_empty());
+            empty_queues.for_each(|queue| queue.finish_period(false, &mut excess));
+            member.usage_bytes + member.prepaid_bytes > 0
+                || member.queues.iter().any(|it| !it.is_empty())
+        });
+        self.update_queues(|queue| queue.finish_period(is_overloaded, &mut excess));
         self.byte_count -= (excess.iter().map(|it| it.request.encoded_len())).sum::<usize>();
         excess
     }
 
+    /// Also forgets the members' usage.
     pub fn take_all(&mut self) -> Vec<Submission> {
-        let mut queue = std::mem::take(self);
-        self.passed_barriers = queue.passed_barriers;
         let mut submissions = Vec::new();
-        let submitters = queue.schedule.values();
-        for member in submitters.filter_map(|submitter| queue.members.remove(submitter)) {
-            submissions.extend(member.submissions);
-            (self.passed_barriers).extend(member.barriers.into_iter().map(|(_, it)| it));
-        }
+        self.update_queues(|queue| queue.truncate(0, &mut submissions));
+        self.members.clear();
+        self.byte_count = 0;
+        self.has_served = false;
         submissions
     }
 
-    /// Does nothing if the member has no request.
-    fn schedule_member(&mut self, submitter: Submitter) {
-        if let Some(member) = self.members.get(&submitter)
-            && let Some(next) = member.submissions.front()
-        {
-            let usage_bytes = (member.cluster_usage_bytes)
-                .min(member.usage_bytes * self.max_node_count)
-                .max(member.usage_bytes);
-            let rank = usage_bytes + next.get_window_bytes().min(MAX_SIZE_PENALTY_BYTES);
-            self.turn_count += 1;
-            self.schedule.insert((rank, self.turn_count), submitter);
+    /// Applies `update` to each queue that has requests, and ranks it again.
+    fn update_queues(&mut self, mut update: impl FnMut(&mut RequestQueue)) {
+        let schedules = [&mut self.prepaid_schedule, &mut self.schedule].map(std::mem::take);
+        for (submitter, index) in schedules.into_iter().flat_map(Schedule::into_values) {
+            if let Some(member) = self.members.get_mut(&submitter) {
+                update(&mut member.queues[index]);
+                member.queues[index].pass_barriers(&mut self.passed_barriers);
+            }
+            self.schedule_queue(submitter, index);
         }
+    }
+
+    /// Another request has its turn once its size is overtaken, so a small one never waits for a large one's share.
+    fn is_prepaid_next(&self) -> bool {
+        !self.prepaid_schedule.is_empty()
+            && (self.get_first_bytes(&self.schedule))
+                .is_none_or(|byte_count| self.overtaking_bytes < PREPAID_WEIGHT * byte_count)
+    }
+
+    fn get_first_bytes(&self, schedule: &Schedule) -> Option<usize> {
+        let (_, (submitter, index)) = schedule.first_key_value()?;
+        let next = self.members.get(submitter)?.queues[*index].get_next()?;
+        Some(next.get_window_bytes())
+    }
+
+    /// Does nothing if the queue has no request.
+    fn schedule_queue(&mut self, submitter: Submitter, index: usize) {
+        let Some(member) = self.members.get(&submitter) else {
+            return;
+        };
+        let Some(next) = member.queues[index].get_next() else {
+            return;
+        };
+        let resolution_count = next.count_resolutions();
+        let (schedule, usage_bytes) =
+            if resolution_count > 0 && self.credits.has_credit(submitter, resolution_count) {
+                (&mut self.prepaid_schedule, member.prepaid_bytes)
+            } else {
+                (
+                    &mut self.schedule,
+                    member.compute_usage_bytes(self.max_node_count),
+                )
+            };
+        let rank = usage_bytes + next.get_window_bytes().min(MAX_SIZE_PENALTY_BYTES);
+        self.turn_count += 1;
+        schedule.insert((rank, self.turn_count), (submitter, index));
     }
 }
 
-impl MemberQueue {
-    fn pop_submission(&mut self) -> Option<Submission> {
-        let mut submission = self.submissions.pop_front()?;
-        // Its bank may have sent it to another node meanwhile.
-        submission.is_resend |= self.old_count > 0;
-        self.last_request_bytes = submission.get_window_bytes();
-        self.usage_bytes += self.last_request_bytes;
-        self.old_count = self.old_count.saturating_sub(1);
-        self.served_count += 1;
-        self.total_served_count += 1;
-        self.unserved_period_count = 0;
-        Some(submission)
+impl MemberState {
+    fn compute_usage_bytes(&self, max_node_count: usize) -> usize {
+        let served_bytes = (self.cluster_usage_bytes)
+            .min(self.usage_bytes * max_node_count)
+            .max(self.usage_bytes);
+        served_bytes + self.reservation_bytes
     }
 
-    fn pass_barriers(&mut self, passed_barriers: &mut VecDeque<Barrier>) {
-        while let Some((_, barrier)) =
-            (self.barriers).pop_front_if(|(count, _)| *count <= self.total_served_count)
-        {
-            passed_barriers.push_back(barrier);
+    fn decay_usage(&mut self) {
+        for byte_count in [
+            &mut self.usage_bytes,
+            &mut self.cluster_usage_bytes,
+            &mut self.reservation_bytes,
+            &mut self.prepaid_bytes,
+        ] {
+            *byte_count -= byte_count.div_ceil(DECAY_DIVISOR);
         }
-    }
-
-    fn finish_period(&mut self, is_overloaded: bool, excess: &mut Vec<Submission>) {
-        if is_overloaded && self.old_count > 0 {
-            self.unserved_period_count += u32::from(self.served_count == 0);
-            let min_count = usize::from(self.unserved_period_count < MAX_UNSERVED_PERIOD_COUNT);
-            let max_count = (KEPT_PERIOD_COUNT * self.served_count.max(self.previous_served_count))
-                .max(min_count);
-            let kept_count = max_count.min(self.submissions.len());
-            excess.extend(self.submissions.drain(kept_count..));
-            for (served_count, _) in &mut self.barriers {
-                *served_count = (self.total_served_count + kept_count).min(*served_count);
-            }
-            self.unserved_period_count %= MAX_UNSERVED_PERIOD_COUNT;
-        }
-        self.old_count = self.submissions.len();
-        self.previous_served_count = std::mem::take(&mut self.served_count);
     }
 }

@@ -32,6 +32,8 @@ mod old_ids;
 mod pending;
 mod receipts;
 mod recent_receipts;
+mod request_queue;
+mod resolution_credits;
 mod shard;
 mod shard_id;
 mod steady_rate;

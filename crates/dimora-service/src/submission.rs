@@ -21,6 +21,10 @@ impl Submission {
         compute_window_bytes(self.request.encoded_len(), self.request.operation_count())
     }
 
+    pub(crate) fn count_resolutions(&self) -> usize {
+        self.request.item_count() - self.request.transfer_count()
+    }
+
     /// Queues the request for the node's lane. The caller must have verified its signature, and
     /// should skip a resend that is no longer [pending](crate::ServiceShard::is_pending).
     pub fn submit_to_core(

@@ -3,8 +3,8 @@
 use commonware_cryptography::{Hasher as _, Sha256};
 use commonware_parallel::Sequential;
 use dimora_types::{
-    Block, BlockHeader, Digest, LedgerEvent, MerkleTree, NodeId, Outcome, OutcomeProof,
-    RejectReason, Submitter, Timestamp, TransferStatus, hash_outcomes,
+    BankId, Block, BlockHeader, Digest, LedgerEvent, MerkleTree, NodeId, Outcome, OutcomeProof,
+    RejectReason, Submitter, Timestamp, TransferResult, TransferStatus, hash_outcomes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +23,10 @@ pub struct ExecutedBlock {
     pub outcomes: Vec<RequestOutcome>,
     /// The reservations that have expired in this block, which no outcome reports as new.
     pub expired_count: u64,
+    /// The payer and the payee of each reservation that this block has opened.
+    pub reservations: Vec<(BankId, BankId)>,
+    /// For each reservation that its payee has ended, the index of that request. They are in ascending order.
+    pub resolving_indexes: Vec<u32>,
     tree: MerkleTree,
 }
 
@@ -35,15 +39,19 @@ impl ExecutedBlock {
         outcomes: Vec<Outcome>,
         events: &[(u32, LedgerEvent)],
     ) -> Self {
-        let is_expiry = |(_, event): &&(u32, LedgerEvent)| {
-            matches!(
-                event,
+        let mut expired_count = 0;
+        let mut resolving_indexes = Vec::new();
+        for (request_index, event) in events {
+            match event {
                 LedgerEvent::ReservationEnd {
                     status: TransferStatus::Rejected(RejectReason::Expired),
                     ..
-                }
-            )
-        };
+                } => expired_count += 1,
+                LedgerEvent::ReservationEnd { .. } => resolving_indexes.push(*request_index),
+                _ => {}
+            }
+        }
+        let reservations = list_reservations(block, &outcomes);
         let requests = block.batches.iter().flat_map(|batch| {
             batch
                 .requests()
@@ -73,7 +81,9 @@ impl ExecutedBlock {
         Self {
             header,
             outcomes: results,
-            expired_count: events.iter().filter(is_expiry).count() as u64,
+            expired_count,
+            reservations,
+            resolving_indexes,
             tree,
         }
     }
@@ -104,6 +114,22 @@ impl ExecutedBlock {
     }
 }
 
+fn list_reservations(block: &Block, outcomes: &[Outcome]) -> Vec<(BankId, BankId)> {
+    let is_new = |it: &TransferResult| it.status == TransferStatus::Pending && !it.is_duplicate;
+    let mut reservations = Vec::new();
+    for (request, outcome) in block.requests().zip(outcomes) {
+        if let Outcome::Transfers(results) = outcome
+            && results.iter().any(is_new)
+            && let Some(payer) = request.submitter().as_bank()
+        {
+            let payees = request.banks().skip(1);
+            let reserved = payees.zip(results).filter(|(_, result)| is_new(result));
+            reservations.extend(reserved.map(|(payee, _)| (payer, payee)));
+        }
+    }
+    reservations
+}
+
 /// With AVX-512, it hashes 16 consecutive inputs of one length at once.
 fn hash_many(inputs: &[&[u8]]) -> Vec<Digest> {
     let digests = Sha256::hash_many(inputs, &Sequential);
@@ -112,7 +138,7 @@ fn hash_many(inputs: &[&[u8]]) -> Vec<Digest> {
 
 #[cfg(test)]
 mod tests {
-    use dimora_types::{TransferResult, TransferStatus, hash_outcome, hash_value};
+    use dimora_types::{hash_outcome, hash_value};
 
     use super::*;
 

@@ -32,6 +32,8 @@ use crate::status::ReplicaStatus;
 pub const MAX_CLIENT_MESSAGE_BYTES: usize = 2 << 20;
 /// The first wire version with [`ClientMessage::Barrier`].
 pub const BARRIER_VERSION: u16 = 3;
+/// A barrier whose offset has this bit follows the bank's resolutions, which a node queues apart.
+pub const RESOLUTION_BARRIER_FLAG: u64 = 1 << 63;
 /// The limit on the proofs in one [`NodeMessage::Receipts`].
 pub const MAX_PROOF_COUNT: usize = 1024;
 /// The limit on the entries in one [`Answer::History`].

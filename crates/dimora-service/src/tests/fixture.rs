@@ -18,7 +18,7 @@ use crate::{
 };
 
 pub const BANK_COUNT: u32 = 200;
-const LEDGER_TIME: Timestamp = Timestamp(1_800_000_000_000);
+pub const LEDGER_TIME: Timestamp = Timestamp(1_800_000_000_000);
 
 /// What an effect means for one request.
 #[derive(Debug, PartialEq, Eq)]

@@ -4,5 +4,7 @@ mod admission;
 mod admission_queue;
 mod answers;
 mod fixture;
+mod prepaid_resolutions;
+mod queue_fixture;
 mod resends;
 mod shares;

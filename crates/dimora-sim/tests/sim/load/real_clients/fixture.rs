@@ -25,7 +25,15 @@ pub enum Bottleneck {
 }
 
 pub fn build_config(seed: u64, bottleneck: Bottleneck) -> SimulationConfig {
-    let mut config = SimulationConfig::new(seed, 4).with_interval(from_ms(10));
+    build_sized_config(seed, 4, bottleneck)
+}
+
+pub fn build_sized_config(
+    seed: u64,
+    node_count: usize,
+    bottleneck: Bottleneck,
+) -> SimulationConfig {
+    let mut config = SimulationConfig::new(seed, node_count).with_interval(from_ms(10));
     config.bank_count = *SMALL_BANKS.end();
     config.consensus.lane_budget_bytes /= SCALE as usize;
     let request_time = from_s(1) / CAPACITY_PER_S;
