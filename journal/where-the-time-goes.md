@@ -378,3 +378,8 @@ Three alternating pairs at 350,000/s for 12 s. The figures of 2d7b256 are from t
 |---|---|---|---|---|
 | e0c5fa4 | all | 317, 274, 301 | 476, 396, 503 | 17.3, 12.4, 15.0 |
 | 2d7b256 | 241,000, 235,000, 222,000 | 622 to 9,224 in the last second | 2,618 to 15,504 in each machine's worst second | 12.9, 14.2, 16.1 |
+
+## Towards 750,000/s
+
+**The questions.** Which resource or limit binds first between 450,000 and 750,000/s on 13 machines of 8 cores, and on which machines? After a site's or the master's power loss, and while the quorum
+comes and goes, which limit holds the backlog? Does each change move that, alternately with release 0.3.0 on the same machines? One host cannot offer these rates to 13 nodes.
