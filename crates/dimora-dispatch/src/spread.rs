@@ -1,7 +1,8 @@
 //! Divides a busy bank's new requests among up to f+1 entry nodes.
 //!
 //! An entry node sends each request to all of its peers, so one node's link limits a bank. The bank gets
-//! one entry node per `entry_node_bytes_per_s` of its sustained rate, from the top of its ranking.
+//! one entry node per `entry_node_bytes_per_s` of its sustained rate, from the top of its ranking. Nodes
+//! in the region of the first add no latency, so the bank uses them sooner, which keeps their lanes even.
 //!
 //! A request goes to the entry node that holds the fewest. A node that is slow or that censors therefore
 //! stops getting new requests before anything is proved, and the rules of `entry` judge it like any
@@ -24,6 +25,8 @@ use crate::pending::{LARGE_REQUEST_BYTES, PendingRequest};
 const WINDOW: Duration = Duration::from_millis(200);
 /// For how long a rate counts after its end.
 const PEAK_LIFETIME: Duration = Duration::from_secs(5);
+/// Within one region, the bank gets this many entry nodes per `entry_node_bytes_per_s`.
+const REGIONAL_NODE_FACTOR: usize = 4;
 
 /// Measures the bytes of the small requests that the bank submits.
 #[derive(Default)]
@@ -72,7 +75,13 @@ impl Dispatcher {
             return 1;
         }
         let bytes_per_s = self.rate_meter.get_bytes_per_s(now);
-        let count = bytes_per_s.div_ceil(self.config.entry_node_bytes_per_s.get());
+        let node_bytes_per_s = self.config.entry_node_bytes_per_s.get();
+        let ranking = self.router.ranking();
+        let regional_count = (ranking.iter())
+            .take((REGIONAL_NODE_FACTOR * bytes_per_s).div_ceil(node_bytes_per_s))
+            .take_while(|node| self.router.is_same_region(**node, ranking[0]))
+            .count();
+        let count = bytes_per_s.div_ceil(node_bytes_per_s).max(regional_count);
         count.clamp(1, self.router.weak_quorum)
     }
 

@@ -69,6 +69,29 @@ fn number_of_entry_nodes_follows_the_rate_up_to_f_plus_1() {
 }
 
 #[test]
+fn bank_uses_the_nodes_of_its_region_from_a_quarter_of_the_rate() {
+    let cases: [(u64, &[u8]); 4] = [
+        (20, &[0]),
+        (45, &[0, 4]),
+        (150, &[0, 4, 8, 12]),
+        (FULL_RATE, &[0, 1, 4, 8, 12]),
+    ];
+    for (rate, expected_lanes) in cases {
+        let mut model = create_model(build_config());
+        for node in [12, 8, 4, 0] {
+            model.dispatcher.router.promote(NodeId(node));
+        }
+        model.run(3000, 3 * rate);
+        let counts = count_lanes(&mut model, rate);
+        assert!(counts.keys().eq(expected_lanes), "{rate}/s: {counts:?}");
+        // A tie goes to the first node, which shows with under ten requests in flight.
+        let even_count = 2 * rate as usize / counts.len();
+        let is_even = |count: &usize| count.abs_diff(even_count) <= even_count / 5;
+        assert!(counts.values().all(is_even), "{rate}/s: {counts:?}");
+    }
+}
+
+#[test]
 fn bank_returns_to_its_entry_node_after_its_peak() {
     let mut model = create_busy_model(build_config(), FULL_RATE);
     model.run(6000, 60);
