@@ -248,7 +248,7 @@ pub struct CutContext<'a> {
     pub instance: InstanceId,
     pub view: InstanceView,
     pub parent: &'a Cut,
-    /// For the first cut of a view, the heights that voters require it to cover (I3).
+    /// For the opening of a view, the heights that voters require it to cover (I3).
     pub required_heights: Option<&'a [Height]>,
     pub get_batch: &'a dyn Fn(NodeId, Height) -> Option<Arc<SignedBatch>>,
     pub now: Now,

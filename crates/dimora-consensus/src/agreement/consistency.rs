@@ -31,27 +31,25 @@ impl Agreement {
         master.find_rival(tip).cloned().map(PeerMessage::Proposal)
     }
 
-    /// Sends the first proposal of a master view to all, with what it takes to accept it. Otherwise a
-    /// successor could show it to one node just in time, and stay for as long as the others fetch it.
-    pub(super) fn relay_first_proposal(
-        &mut self,
-        env: &Environment,
-        lanes: &Lanes,
-        outbox: &mut Outbox,
-    ) {
+    /// Sends the opening of a master view to all, with the proofs of its last cut. Otherwise a successor
+    /// could show it to one node just in time, and stay for as long as the others fetch it. The links to
+    /// the earlier cuts would delay the votes, so a node that lacks those batches fetches the links.
+    pub(super) fn relay_opening(&mut self, env: &Environment, lanes: &Lanes, outbox: &mut Outbox) {
         let master = self.master();
         if self.relayed_view >= master.view() {
             return;
         }
-        let Some((new_view, proposal)) = master.new_view().zip(master.get_accepted_first()) else {
+        let Some((new_view, opening)) = master.new_view().zip(master.list_accepted_opening())
+        else {
             return;
         };
-        let tips: Vec<_> = env.committee.nodes().zip(proposal.cut.heights()).collect();
+        let heights = opening.last().into_iter().flat_map(|it| it.cut.heights());
+        let tips: Vec<_> = env.committee.nodes().zip(heights).collect();
         let certificates = build_tip_certificates(lanes, &tips).into_iter();
         let messages = [PeerMessage::NewView(new_view.clone())]
             .into_iter()
             .chain(certificates.map(PeerMessage::CutCertificate))
-            .chain([PeerMessage::Proposal(proposal.clone())]);
+            .chain(opening.into_iter().cloned().map(PeerMessage::Proposal));
         for message in messages {
             outbox.send_after_commit(Recipient::All, message);
         }

@@ -48,7 +48,7 @@ pub struct Agreement {
     view_change_deadlines: Vec<Duration>,
     /// The last master view whose quorum of view changes this node has relayed, and when.
     quorum_relay: Option<(InstanceView, Duration)>,
-    /// The last master view whose first proposal this node has relayed.
+    /// The last master view whose opening this node has relayed.
     relayed_view: InstanceView,
 }
 

@@ -17,6 +17,9 @@ const MAX_DEPARTURE_AGE: Duration = Duration::from_secs(1);
 /// The most by which a proposal is dated ahead for that. A node with slower syncs stops voting.
 const MAX_SYNC_LEAD: Duration = Duration::from_secs(9);
 
+/// An opening gets one cut per this many batches in the lane with the largest backlog.
+const MIN_BATCH_COUNT_PER_CUT: Height = 8;
+
 /// What the other components contribute to the timing of a proposal.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ProposalPacing {
@@ -86,10 +89,21 @@ impl Proposer {
             return;
         }
         self.proposed_at[instance.id().index()] = Some(env.uptime());
-        if let Some(time) = self.choose_time(env, instance.id(), pacing.sync_duration, peers)
-            && let Some(proposal) = self.build_proposal(env, instance, time, lanes)
-        {
-            let proposal = env.sign(proposal);
+        let Some(time) = self.choose_time(env, instance.id(), pacing.sync_duration, peers) else {
+            return;
+        };
+        for cut in self.choose_cuts(env, instance, lanes).into_iter().flatten() {
+            let Some((parent, _)) = instance.get_proposal_parent() else {
+                return;
+            };
+            let proposal = env.sign(Proposal {
+                rule_version: RuleVersion::CURRENT,
+                instance: instance.id(),
+                view: instance.view(),
+                parent,
+                cut,
+                time: Some(time),
+            });
             instance.insert_own_proposal(proposal.clone());
             outbox.send_after_commit(Recipient::All, PeerMessage::Proposal(proposal));
         }
@@ -115,13 +129,13 @@ impl Proposer {
         Some(time.saturating_add(self.get_time_lead(env.uptime())))
     }
 
-    fn build_proposal(
+    /// Returns the cuts to propose now. Only the master's opening has several.
+    fn choose_cuts(
         &mut self,
         env: &Environment,
         instance: &Instance,
-        time: Timestamp,
         lanes: &Lanes,
-    ) -> Option<Proposal> {
+    ) -> Option<Vec<Cut>> {
         let (parent, parent_cut) = instance.get_proposal_parent()?;
         let required_heights = instance.get_required_heights(parent.height);
         let mut heights = lanes.get_certified_heights();
@@ -137,20 +151,17 @@ impl Proposer {
             policy.limit_heights(&context, &mut heights);
         }
         let cut = extend_cut(parent_cut, &heights, lanes);
+        let max_cut_count = match required_heights.is_some() && instance.id().is_master() {
+            true => instance.count_opening_slots(parent.height),
+            false => 1,
+        };
         let is_useful = match required_heights {
             // After a restart the primary may first have to learn the certificates again.
             Some(required_heights) => can_cover(parent_cut, &required_heights, lanes),
             // A recovery waits for a number of proposals, which then need not wait for the lanes.
             None => cut != *parent_cut || env.are_heartbeats_requested,
         };
-        is_useful.then(|| Proposal {
-            rule_version: RuleVersion::CURRENT,
-            instance: instance.id(),
-            view: instance.view(),
-            parent,
-            cut,
-            time: Some(time),
-        })
+        is_useful.then(|| split_cut(parent_cut, cut, max_cut_count, lanes))
     }
 }
 
@@ -174,6 +185,32 @@ fn extend_cut(parent: &Cut, heights: &[Height], lanes: &Lanes) -> Cut {
             .unwrap_or(*parent_tip)
     });
     Cut(tips.collect())
+}
+
+/// Returns at most `max_count` cuts that lead from `parent` to `last`, which is among them. Each moves
+/// every lane by an equal share of its backlog, so the oldest requests come first.
+fn split_cut(parent: &Cut, last: Cut, max_count: Height, lanes: &Lanes) -> Vec<Cut> {
+    let pairs = || parent.0.iter().zip(&last.0);
+    let max_backlog = pairs().map(|(start, end)| end.height - start.height).max();
+    let cut_count = (max_backlog.unwrap_or(0) / MIN_BATCH_COUNT_PER_CUT).min(max_count);
+    let mut cuts: Vec<Cut> = Vec::new();
+    for index in 1..cut_count {
+        let previous = cuts.last().unwrap_or(parent);
+        let tips = pairs().enumerate().map(|(lane, (start, end))| {
+            // A lane that starts an epoch may be 2^64 heights ahead.
+            let backlog = (end.height - start.height).min(Height::MAX / cut_count);
+            let height = start.height + (backlog * index).div_ceil(cut_count);
+            (lanes[lane].find_certified_tip(height))
+                .filter(|tip| height > start.height && lanes[lane].can_prove(*tip))
+                .unwrap_or(previous.0[lane])
+        });
+        let cut = Cut(tips.collect());
+        if cut != *previous {
+            cuts.push(cut);
+        }
+    }
+    cuts.push(last);
+    cuts
 }
 
 /// Returns true if `parent` or a lane's certificate reaches each of `required_heights`.

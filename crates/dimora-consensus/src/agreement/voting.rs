@@ -134,7 +134,7 @@ impl Agreement {
         if id.is_master() {
             self.accepted_times.check_accepted(env, instance, peers);
             notices = self.count_accepted_proposal(env, peers);
-            self.relay_first_proposal(env, lanes, outbox);
+            self.relay_opening(env, lanes, outbox);
         }
         for phase in [Phase::Prepare, Phase::Commit] {
             let instance = &self.instances[id.index()];

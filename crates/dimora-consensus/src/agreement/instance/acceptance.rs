@@ -2,7 +2,7 @@
 //!
 //! Two limits keep a primary from outrunning a correct node (W8). The depth above the last commit is
 //! one window, or one proposal above the view's base. The rate is 1.5 times that of a correct
-//! primary, with a burst of half a window.
+//! primary, with a burst of half a window. A view's opening (`opening.rs`) takes one token.
 //!
 //! A node keeps what it has voted for in every view since the last commit. Once that is four windows,
 //! it accepts only one proposal per view until the view commits (T4).
@@ -105,33 +105,42 @@ impl Instance {
             let vouched_height = self.find_vouched_height();
             let last_height = chain.tip().height.min(self.get_depth_limit());
             while self.accepted_height < last_height
-                && (self.accepted_height < vouched_height
-                    || self.is_next_proposal_valid(lanes, &admits_time))
+                && let Some(height) = (self.find_valid_height(lanes, &admits_time))
+                    .or((self.accepted_height < vouched_height).then(|| self.accepted_height + 1))
                 && self.rate_limit.try_take_token(uptime)
             {
-                self.accepted_height += 1;
+                self.accepted_height = height.min(last_height);
             }
         }
         self.charged_height = self.accepted_height;
     }
 
-    /// A master proposal of an earlier rule version is accepted only on f+1 prepares. So is
-    /// a new tip at the height of a block, since a block's replies are no reason to sign.
-    fn is_next_proposal_valid(
+    /// Returns the height of the next proposal if it is valid. The opening counts as one proposal.
+    fn find_valid_height(
         &self,
         lanes: &[Lane],
         admits_time: impl Fn(Tip, Timestamp) -> bool,
+    ) -> Option<Height> {
+        let proposals = self.list_next_proposals(self.accepted_height)?;
+        let is_valid = (proposals.iter()).all(|it| self.is_proposal_valid(it, lanes, &admits_time));
+        is_valid.then_some(proposals.last()?.height())
+    }
+
+    /// A master proposal of an earlier rule version is accepted only on f+1 prepares. So is
+    /// a new tip at the height of a block, since a block's replies are no reason to sign.
+    fn is_proposal_valid(
+        &self,
+        proposal: &SignedProposal,
+        lanes: &[Lane],
+        admits_time: impl Fn(Tip, Timestamp) -> bool,
     ) -> bool {
-        let height = self.accepted_height;
-        let (Some(parent), Some(proposal)) = (self.get_cut(height), self.get_proposal(height + 1))
-        else {
+        let Some(parent) = self.get_cut(proposal.parent.height) else {
             return false;
         };
         let mut tips = proposal.cut.0.iter().zip(&parent.0).zip(lanes);
         let adds_attested_tip =
             tips.any(|((tip, old), lane)| tip != old && !lane.is_above_blocks(*tip));
         proposal.cut.extends(parent)
-            && (self.get_required_heights(height)).is_none_or(|low| proposal.cut.covers(&low))
             && list_unproven_tips(parent, &proposal.cut, lanes)
                 .next()
                 .is_none()
@@ -152,12 +161,6 @@ impl Instance {
 
     pub fn get_accepted(&self) -> Option<&Arc<SignedProposal>> {
         self.get_proposal(self.accepted_height)
-    }
-
-    /// Returns the proposal above the base of the view, once it is accepted.
-    pub fn get_accepted_first(&self) -> Option<&Arc<SignedProposal>> {
-        let height = self.get_base_height()? + 1;
-        (self.get_proposal(height)).filter(|_| height <= self.accepted_height)
     }
 
     pub fn has_unaccepted_proposal(&self) -> bool {

@@ -7,6 +7,7 @@
 //! contains every committed proposal in its slot (I3).
 
 mod acceptance;
+mod opening;
 mod proposals;
 mod revoked_locks;
 #[cfg(test)]

@@ -50,6 +50,11 @@ fn build_certificate(proposal: &Arc<SignedProposal>) -> Arc<ProposalCertificate>
     })
 }
 
+fn create_lanes(master: &Instance) -> Vec<Lane> {
+    let create_lane = |id| Lane::new(id, 4, Tip::GENESIS, Ack::default(), &Config::default());
+    master.committee.nodes().map(create_lane).collect()
+}
+
 /// Offers `proposals` at each tick of `span_ms`, and returns the accepted height.
 fn offer_proposals(
     master: &mut Instance,
@@ -59,8 +64,7 @@ fn offer_proposals(
     for proposal in proposals {
         master.insert_proposal(proposal.clone());
     }
-    let create_lane = |id| Lane::new(id, 4, Tip::GENESIS, Ack::default(), &Config::default());
-    let lanes: Vec<_> = master.committee.nodes().map(create_lane).collect();
+    let lanes = create_lanes(master);
     for uptime_ms in span_ms.step_by(25) {
         master.accept_proposals(&lanes, |_, _| true, Duration::from_millis(uptime_ms));
     }
@@ -208,4 +212,46 @@ fn restart_keeps_no_proposal_below_the_log_and_the_lock() {
             "logged_height {logged_height}"
         );
     }
+}
+
+/// Starts a view that must cover height `required_height` of lane 0, and offers one proposal for each of
+/// `heights` in that lane. Heights up to 100 are certified. Returns the height accepted with one token.
+fn offer_opening(required_height: Height, heights: &[Height]) -> Height {
+    let mut master = create_master();
+    let view = View(1).into();
+    master.enter_view(view, Duration::ZERO);
+    let view_change = master.build_view_change(vec![required_height, 0, 0, 0]);
+    master.adopt_new_view(sign(NewView {
+        instance: InstanceId::MASTER,
+        view,
+        view_changes: vec![sign(view_change)],
+        base: None,
+    }));
+    let build_tip = |height| Tip {
+        height,
+        digest: Digest::default(),
+    };
+    let mut lanes = create_lanes(&master);
+    (1..=100).for_each(|height| lanes[0].mark_committed(build_tip(height)));
+    let mut parent = Tip::GENESIS;
+    for height in heights {
+        let mut proposal = Proposal::clone(&build_chain(1, parent, 1)[0]);
+        proposal.cut.0[0] = build_tip(*height);
+        let proposal = sign(proposal);
+        parent = proposal.tip();
+        master.insert_proposal(proposal);
+    }
+    master.accept_proposals(&lanes, |_, _| true, Duration::from_millis(1));
+    master.accepted_height()
+}
+
+#[test]
+fn opening_is_accepted_whole_or_not_at_all() {
+    let heights: Vec<_> = (1..=20).collect();
+    assert_eq!(offer_opening(1, &heights), 1);
+    assert_eq!(offer_opening(16, &heights), 16);
+    assert_eq!(offer_opening(17, &heights), 0, "too long");
+    assert_eq!(offer_opening(16, &heights[..15]), 0, "incomplete");
+    assert_eq!(offer_opening(16, &[1, 101]), 0, "uncertified");
+    assert_eq!(offer_opening(16, &[2, 1, 16]), 0, "moves backwards");
 }

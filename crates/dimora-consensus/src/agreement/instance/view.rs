@@ -146,20 +146,4 @@ impl Instance {
             self.new_view = Some(new_view);
         }
     }
-
-    /// If the proposal after `parent_height` is the first of its view, returns the heights that it
-    /// must cover, so that a hostile successor cannot go on holding the same batch (I3).
-    pub fn get_required_heights(&self, parent_height: Height) -> Option<Vec<Height>> {
-        let new_view = self
-            .new_view
-            .as_ref()
-            .filter(|_| self.get_base_height() == Some(parent_height))?;
-        let mut heights = vec![0; self.committee.node_count()];
-        for view_change in &new_view.view_changes {
-            for (height, claimed) in heights.iter_mut().zip(&view_change.certified_heights) {
-                *height = (*height).max(*claimed);
-            }
-        }
-        Some(heights)
-    }
 }

@@ -17,13 +17,13 @@ const MIN_FACTOR: f64 = 0.5;
 const UNCONGESTED_FACTOR: f64 = 2.0;
 const CONGESTION_DURATION: Duration = Duration::from_secs(1);
 
-/// The factor once the executor has had no block for this long, while as much work waits to be
-/// ordered. The block after a stall holds all of that, and each of its requests waits for the whole block.
+/// `MIN_FACTOR` applies once the executor has had no block for this long, while as much work waits to be
+/// ordered. A hostile successor can put all of that in one block, whose requests then wait for the whole block.
 /// The master is then beyond the watchdog's margin, so it gains nothing from the lower load.
-const STALL_FACTOR: f64 = 0.25;
 const STALL_DURATION: Duration = Duration::from_secs(1);
 
-/// `STALL_FACTOR` also drains a longer queue than this, which every small bank waits for.
+/// This factor drains a queue beyond `MAX_DELAY`, which every small bank waits for.
+const DRAIN_FACTOR: f64 = 0.25;
 const MAX_DELAY: Duration = Duration::from_millis(1500);
 
 /// The time constant with which past blocks lose their weight. Idle time counts for a tenth.
@@ -120,8 +120,10 @@ impl ExecutorRate {
         let is_stalled = self.block_count == 0
             && running_time >= self.executed_at + STALL_DURATION
             && workload.total_count as f64 >= speed * STALL_DURATION.as_secs_f64();
-        let factor = if is_stalled || delay > MAX_DELAY {
-            STALL_FACTOR
+        let factor = if delay > MAX_DELAY {
+            DRAIN_FACTOR
+        } else if is_stalled {
+            MIN_FACTOR
         } else if running_time < self.congested_until {
             let excess_s = delay.as_secs_f64() - TARGET_DELAY.as_secs_f64();
             MIN_FACTOR.max(1.0 - excess_s / CORRECTION_TIME.as_secs_f64())

@@ -75,7 +75,7 @@ fn rate_falls_only_after_a_second_without_a_block_and_with_a_second_of_work() {
     for (idle_ms, total_count, expected) in [
         (999, 900_000, 200),
         (5000, 99_000, 200),
-        (1000, 101_000, 25),
+        (1000, 101_000, 50),
     ] {
         let workload = Workload {
             total_count,

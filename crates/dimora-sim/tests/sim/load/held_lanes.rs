@@ -49,6 +49,8 @@ fn count_twice_held_requests(tactics: &[Tactic]) -> Result<usize, Violation> {
     });
     simulation.run_for(from_s(18))?;
     assert_eq!(simulation.get_view(), View(3));
+    // A request counts only once it has its receipt.
+    simulation.run_for(from_s(5))?;
     let record = simulation.record();
     let first_stall_end = record.replacements[1].at;
     let completions = record.completions.iter();

@@ -1,5 +1,5 @@
-//! Limits of `scenarios/watchdog/` that real processes miss. Each test has a control that meets the
-//! limit, and expects a panic once the processor time of a real host is added.
+//! Limits of `scenarios/watchdog/` with the processor time of a real host. Each test has a control
+//! without that time.
 
 use std::time::Duration;
 
@@ -48,9 +48,8 @@ fn measure_stall(execution_time: Duration) -> Result<Duration, Violation> {
     Ok(receipt_at - vote.expect("a node has voted").0)
 }
 
-/// `replace-four-silent`: the successor's first block holds 3.5 s of requests, and is executed whole.
+/// `replace-four-silent`: the successor finds a backlog of 3.5 s, whose execution takes 400 ms.
 #[test]
-#[should_panic(expected = "the backlog's block delays the first receipt")]
 fn first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms() {
     assert!(measure_stall(Duration::ZERO).unwrap() <= from_ms(500));
     let stall = measure_stall(Duration::from_micros(3)).unwrap();

@@ -69,9 +69,8 @@ fn run_stall_in_the_cooldown(transfers_per_s: u32, ratio: f64) -> Simulation {
     simulation
 }
 
-/// The stall lasts 3.7 s, and the successor's first block holds 1.7 s of work.
+/// The stall lasts 3.7 s, and leaves the successor about 2 s of work.
 #[test]
-#[should_panic(expected = "a small bank waits")]
 fn stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s() {
     check_small_banks(
         &run_stall_in_the_cooldown(CAPACITY_PER_S * 4 / 5, 0.0),
@@ -89,7 +88,6 @@ fn stall_in_the_cooldown_during_an_overload_delays_no_small_bank_by_6500_ms() {
 
 /// A few small blocks per second keep the executors from counting the master as stalled.
 #[test]
-#[should_panic(expected = "a small bank waits")]
 fn primary_that_orders_a_twentieth_of_an_overload_delays_no_small_bank_by_6500_ms() {
     check_small_banks(
         &run_stall_in_the_cooldown(CAPACITY_PER_S * 3 / 2, 0.05),

@@ -8,6 +8,7 @@ mod fixture;
 mod full_lanes;
 mod large_requests;
 mod late_primaries;
+mod lost_masters;
 mod outages;
 mod overload;
 mod sudden_delays;
