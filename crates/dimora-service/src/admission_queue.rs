@@ -17,6 +17,7 @@ use crate::environment::check_availability;
 use crate::fair_queue::FairQueue;
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
+use crate::pending::PendingSpace;
 use crate::steady_rate::SteadyRate;
 use crate::submission::Submission;
 use crate::verification_backlog::VerificationBacklog;
@@ -56,6 +57,7 @@ pub struct AdmissionQueue {
     window_bytes: Limit,
     queued_bytes: Limit,
     lag_allowance_bytes: Limit,
+    pending_space: PendingSpace,
 }
 
 impl AdmissionQueue {
@@ -74,6 +76,7 @@ impl AdmissionQueue {
             window_bytes: limits.window_bytes.clone(),
             queued_bytes: limits.queued_bytes.clone(),
             lag_allowance_bytes: limits.lag_allowance_bytes.clone(),
+            pending_space: PendingSpace::new(limits),
         }
     }
 
@@ -86,6 +89,15 @@ impl AdmissionQueue {
             return Some(submission);
         }
         self.waiting.push_submission(submission);
+        // The pending table cannot take back what it has admitted, so a few banks could fill it with what waits here.
+        if self.waiting.byte_count() > self.pending_space.get_capacity() / 4
+            && self.pending_space.is_nearly_full()
+            && self.refused.is_empty()
+        {
+            let excess = self.waiting.halve_longest_queues();
+            self.queued_bytes.record_hit();
+            self.refuse_submissions(excess, &Refusal::Overloaded);
+        }
         None
     }
 

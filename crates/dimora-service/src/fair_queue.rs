@@ -191,7 +191,19 @@ impl FairQueue {
                 || member.queues.iter().any(|it| !it.is_empty())
         });
         self.update_queues(|queue| queue.finish_period(is_overloaded, &mut excess));
-        self.byte_count -= (excess.iter().map(|it| it.request.encoded_len())).sum::<usize>();
+        excess
+    }
+
+    /// Removes the newer requests of the queues that hold over half as many bytes as the longest.
+    pub fn halve_longest_queues(&mut self) -> Vec<Submission> {
+        let queues = self.members.values().flat_map(|member| &member.queues);
+        let max_bytes = queues.map(RequestQueue::byte_count).max().unwrap_or(0);
+        let mut excess = Vec::new();
+        self.update_queues(|queue| {
+            if queue.byte_count() > max_bytes / 2 {
+                queue.halve(&mut excess);
+            }
+        });
         excess
     }
 
@@ -200,7 +212,6 @@ impl FairQueue {
         let mut submissions = Vec::new();
         self.update_queues(|queue| queue.truncate(0, &mut submissions));
         self.members.clear();
-        self.byte_count = 0;
         self.has_served = false;
         submissions
     }
@@ -210,8 +221,11 @@ impl FairQueue {
         let schedules = [&mut self.prepaid_schedule, &mut self.schedule].map(std::mem::take);
         for (submitter, index) in schedules.into_iter().flat_map(Schedule::into_values) {
             if let Some(member) = self.members.get_mut(&submitter) {
-                update(&mut member.queues[index]);
-                member.queues[index].pass_barriers(&mut self.passed_barriers);
+                let queue = &mut member.queues[index];
+                self.byte_count -= queue.byte_count();
+                update(queue);
+                self.byte_count += queue.byte_count();
+                queue.pass_barriers(&mut self.passed_barriers);
             }
             self.schedule_queue(submitter, index);
         }

@@ -2,16 +2,51 @@
 //!
 //! Only the entry node applies it. If all nodes charged for what they execute, a hostile node could order
 //! a bank's old requests again and have every node refuse that bank.
+//!
+//! A payee must be able to resolve what its payers have reserved, however old their ids are. So resolutions count
+//! only while many of the bank's have had no effect.
 
 use std::time::Instant;
 
-use dimora_types::Refusal;
+use dimora_storage::RequestOutcome;
+use dimora_types::{Outcome, Refusal, Submitter, TransferResult};
+use foldhash::HashMap;
 
 use crate::limit::Limit;
 use crate::token_bucket::TokenBucket;
 
-/// While a bank has used none of its limit, about one request per this many transfers is estimated.
+/// While a bank has used none of its limit, about one request per this many items is estimated.
 const SAMPLING_PERIOD: usize = 16;
+
+/// A bank may repeat this many resolutions per second, or find no reservation for them. That is what its limit
+/// allows on a cold disk.
+const INEFFECTIVE_RESOLUTIONS_PER_S: f64 = 400.0;
+
+/// The banks' resolutions that have ended no reservation.
+#[derive(Default)]
+pub struct IneffectiveResolutions(HashMap<Submitter, TokenBucket>);
+
+impl IneffectiveResolutions {
+    /// Takes the first outcome of a request with resolutions that this node has admitted.
+    pub fn record_outcome(&mut self, outcome: &RequestOutcome, now: Instant) {
+        let Outcome::Transfers(results) = &outcome.outcome else {
+            return;
+        };
+        let is_ineffective =
+            |it: &&TransferResult| it.is_duplicate || it.status.as_outcome().is_none();
+        let ineffective_count = results.iter().filter(is_ineffective).count();
+        if ineffective_count > 0 {
+            let rate = INEFFECTIVE_RESOLUTIONS_PER_S;
+            let bucket = self.0.entry(outcome.submitter);
+            let bucket = bucket.or_insert_with(|| TokenBucket::new(rate, rate, now));
+            bucket.charge(ineffective_count as f64, now);
+        }
+    }
+
+    pub fn is_over_limit(&mut self, bank: Submitter, now: Instant) -> bool {
+        (self.0.get_mut(&bank)).is_some_and(|bucket| !bucket.charge(0.0, now).is_zero())
+    }
+}
 
 pub struct OldIdLimit {
     /// In microseconds, with a burst of one second's worth.
@@ -33,14 +68,14 @@ impl OldIdLimit {
     /// Refuses a request with old ids while the limit is used up, and never one without.
     pub fn charge_request(
         &mut self,
-        transfer_count: usize,
+        item_count: usize,
         estimate_read_time_us: impl FnOnce() -> f64,
         now: Instant,
     ) -> Result<(), Refusal> {
         // A bank cannot choose the microsecond in which its request is read.
         let phase = (now - self.created_at).subsec_micros() as usize % SAMPLING_PERIOD;
         let is_unused = self.bucket.used_tokens() <= 0.0;
-        if is_unused && phase >= transfer_count {
+        if is_unused && phase >= item_count.max(1) {
             return Ok(());
         }
         let time_us = estimate_read_time_us();

@@ -16,6 +16,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::effect::ConnectionId;
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
+use crate::submission::count_resolutions;
 
 /// A request that got no outcome for this long is refused, and its memory is released.
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,18 +24,59 @@ pub const PENDING_TIMEOUT: Duration = Duration::from_secs(30);
 /// One member can use four fifths of the table. By default the rest still takes the largest request.
 const FREE_BYTES_MULTIPLE: usize = 4;
 
+/// A request must leave this fraction of the table free for each doubling of its member's bytes beyond
+/// [`UNRESTRICTED_BYTES`]. So banks that fill the table in turn leave room for smaller ones, unless there are dozens.
+const DOUBLING_RESERVE_DIVISOR: usize = 512;
+const UNRESTRICTED_BYTES: usize = 1024;
+
+/// The bytes of all shards' tables.
+pub struct PendingSpace {
+    pending_bytes: Limit,
+    lag_allowance_bytes: Limit,
+}
+
+impl PendingSpace {
+    pub fn new(limits: &ServiceLimits) -> Self {
+        Self {
+            pending_bytes: limits.pending_bytes.clone(),
+            lag_allowance_bytes: limits.lag_allowance_bytes.clone(),
+        }
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.pending_bytes.capacity() + self.lag_allowance_bytes.usage()
+    }
+
+    /// Returns true if less is free than one member would leave.
+    pub fn is_nearly_full(&self) -> bool {
+        self.get_free_bytes() < self.get_capacity() / (FREE_BYTES_MULTIPLE + 1)
+    }
+
+    fn get_free_bytes(&self) -> usize {
+        (self.get_capacity()).saturating_sub(self.pending_bytes.usage())
+    }
+
+    fn has_room(&self, member_bytes: usize, byte_count: usize) -> bool {
+        let doubling_count =
+            ((member_bytes + byte_count) / UNRESTRICTED_BYTES + 1).ilog2() as usize;
+        let reserved_bytes = (member_bytes / FREE_BYTES_MULTIPLE)
+            .max(doubling_count * self.pending_bytes.capacity() / DOUBLING_RESERVE_DIVISOR);
+        reserved_bytes + byte_count <= self.get_free_bytes()
+    }
+}
+
 pub struct PendingTable {
     requests: HashMap<Digest, PendingRequest>,
     /// Holds only the members that have a pending request.
     member_bytes: HashMap<Submitter, usize>,
-    pending_bytes: Limit,
-    lag_allowance_bytes: Limit,
+    space: PendingSpace,
 }
 
 pub struct PendingRequest {
     /// The connections that have submitted the request. They all belong to `submitter`.
     pub waiters: SmallVec<[ConnectionId; 2]>,
     pub admitted_at: Instant,
+    pub has_resolutions: bool,
     submitter: Submitter,
     byte_count: usize,
 }
@@ -44,8 +86,7 @@ impl PendingTable {
         Self {
             requests: HashMap::default(),
             member_bytes: HashMap::default(),
-            pending_bytes: limits.pending_bytes.clone(),
-            lag_allowance_bytes: limits.lag_allowance_bytes.clone(),
+            space: PendingSpace::new(limits),
         }
     }
 
@@ -75,15 +116,17 @@ impl PendingTable {
     ) -> Result<(), Refusal> {
         let submitter = request.submitter();
         let byte_count = request.encoded_len();
-        if !self.has_room(submitter, byte_count) {
-            self.pending_bytes.record_hit();
+        let member_bytes = self.member_bytes.get(&submitter).copied().unwrap_or(0);
+        if !self.space.has_room(member_bytes, byte_count) {
+            self.space.pending_bytes.record_hit();
             return Err(Refusal::Overloaded);
         }
         *self.member_bytes.entry(submitter).or_default() += byte_count;
-        self.pending_bytes.add_usage(byte_count);
+        self.space.pending_bytes.add_usage(byte_count);
         let pending = PendingRequest {
             waiters: smallvec![waiter],
             admitted_at: now,
+            has_resolutions: count_resolutions(request) > 0,
             submitter,
             byte_count,
         };
@@ -91,16 +134,9 @@ impl PendingTable {
         Ok(())
     }
 
-    fn has_room(&self, submitter: Submitter, byte_count: usize) -> bool {
-        let member_bytes = self.member_bytes.get(&submitter).copied().unwrap_or(0);
-        let capacity = self.pending_bytes.capacity() + self.lag_allowance_bytes.usage();
-        let free_bytes = capacity.saturating_sub(self.pending_bytes.usage());
-        member_bytes / FREE_BYTES_MULTIPLE + byte_count <= free_bytes
-    }
-
     pub fn remove_request(&mut self, digest: &Digest) -> Option<PendingRequest> {
         let pending = self.requests.remove(digest)?;
-        self.pending_bytes.subtract_usage(pending.byte_count);
+        self.space.pending_bytes.subtract_usage(pending.byte_count);
         if let Entry::Occupied(mut entry) = self.member_bytes.entry(pending.submitter) {
             *entry.get_mut() -= pending.byte_count;
             if *entry.get() == 0 {

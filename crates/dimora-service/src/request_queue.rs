@@ -17,6 +17,7 @@ const MAX_BARRIER_COUNT: usize = 256;
 #[derive(Default)]
 pub struct RequestQueue {
     submissions: VecDeque<Submission>,
+    byte_count: usize,
     /// Each waits until `total_served_count` has reached its number.
     barriers: VecDeque<(usize, Barrier)>,
     total_served_count: usize,
@@ -37,7 +38,12 @@ impl RequestQueue {
         self.submissions.is_empty()
     }
 
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn push_submission(&mut self, submission: Submission) {
+        self.byte_count += submission.request.encoded_len();
         self.submissions.push_back(submission);
     }
 
@@ -53,6 +59,7 @@ impl RequestQueue {
 
     pub fn pop_submission(&mut self) -> Option<Submission> {
         let mut submission = self.submissions.pop_front()?;
+        self.byte_count -= submission.request.encoded_len();
         // Its bank may have sent it to another node meanwhile.
         submission.is_resend |= self.old_count > 0;
         self.old_count = self.old_count.saturating_sub(1);
@@ -84,10 +91,17 @@ impl RequestQueue {
         self.previous_served_count = std::mem::take(&mut self.served_count);
     }
 
+    /// Moves the newer half of the requests to `excess`, and at least one.
+    pub fn halve(&mut self, excess: &mut Vec<Submission>) {
+        self.truncate(self.submissions.len() / 2, excess);
+    }
+
     /// Moves all but the oldest `max_count` requests to `excess`.
     pub fn truncate(&mut self, max_count: usize, excess: &mut Vec<Submission>) {
         let kept_count = max_count.min(self.submissions.len());
-        excess.extend(self.submissions.drain(kept_count..));
+        let removed = self.submissions.drain(kept_count..);
+        excess.extend(removed.inspect(|it| self.byte_count -= it.request.encoded_len()));
+        self.old_count = self.old_count.min(kept_count);
         for (served_count, _) in &mut self.barriers {
             *served_count = (self.total_served_count + kept_count).min(*served_count);
         }

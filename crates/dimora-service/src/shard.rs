@@ -12,11 +12,12 @@ use crate::effect::{ConnectionId, Effect};
 use crate::environment::{Environment, check_availability};
 use crate::limits::ServiceLimits;
 use crate::member::Member;
+use crate::old_ids::IneffectiveResolutions;
 use crate::pending::{PENDING_TIMEOUT, PendingTable};
 use crate::receipts::{CertifiedBlock, Receipts};
 use crate::recent_receipts::RecentReceipts;
 use crate::shard_id::ShardId;
-use crate::submission::Submission;
+use crate::submission::{Submission, count_resolutions};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -39,6 +40,7 @@ pub struct ServiceShard {
     /// The open connections that have waited for a request.
     connections: HashSet<ConnectionId>,
     pending: PendingTable,
+    ineffective_resolutions: IneffectiveResolutions,
     recent_receipts: RecentReceipts,
     next_expiry_at: Instant,
     effects: VecDeque<Effect>,
@@ -51,6 +53,7 @@ impl ServiceShard {
             members: HashMap::default(),
             connections: HashSet::default(),
             pending: PendingTable::new(limits),
+            ineffective_resolutions: IneffectiveResolutions::default(),
             recent_receipts: RecentReceipts::new(id, limits.recent_outcomes.clone()),
             next_expiry_at: now + EXPIRY_INTERVAL,
             effects: VecDeque::new(),
@@ -93,8 +96,12 @@ impl ServiceShard {
             pending.waiters.push(origin.connection);
             return Ok(());
         }
-        let estimate = || (env.estimate_read_time_us)(&request);
-        (member.old_ids).charge_request(request.transfer_count(), estimate, now)?;
+        if count_resolutions(&request) == 0
+            || (self.ineffective_resolutions).is_over_limit(request.submitter(), now)
+        {
+            let estimate = || (env.estimate_read_time_us)(&request);
+            (member.old_ids).charge_request(request.item_count(), estimate, now)?;
+        }
         self.pending
             .insert_request(&request, origin.connection, now)?;
         self.effects.push_back(Effect::Admit(Submission {
@@ -186,6 +193,9 @@ impl ServiceShard {
             let Some(request) = self.pending.remove_request(&outcome.request_digest) else {
                 continue;
             };
+            if request.has_resolutions {
+                self.ineffective_resolutions.record_outcome(outcome, now);
+            }
             receipt_times.push(now - request.admitted_at);
             for waiter in request.waiters {
                 indexes_by_connection.entry(waiter).or_default().push(index);

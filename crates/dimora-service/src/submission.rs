@@ -15,6 +15,10 @@ pub struct Submission {
     pub is_suspect: bool,
 }
 
+pub(crate) fn count_resolutions(request: &SignedRequest) -> usize {
+    request.item_count() - request.transfer_count()
+}
+
 impl Submission {
     /// Returns what the request takes of the admission window, and of its member's fair share.
     pub fn get_window_bytes(&self) -> usize {
@@ -22,7 +26,7 @@ impl Submission {
     }
 
     pub(crate) fn count_resolutions(&self) -> usize {
-        self.request.item_count() - self.request.transfer_count()
+        count_resolutions(&self.request)
     }
 
     /// Queues the request for the node's lane. The caller must have verified its signature, and

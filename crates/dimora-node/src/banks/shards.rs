@@ -211,7 +211,7 @@ impl Shards {
         }
         let request = submission.request.clone();
         if !(self.context.repair_inbox.prefetch).hold_request(submission) {
-            self.refuse_request(&request, &Refusal::Overloaded);
+            self.refuse_request(&request, &Refusal::RateLimited);
         }
     }
 

@@ -39,10 +39,14 @@ pub struct PrefetchInbox {
 }
 
 impl PrefetchInbox {
-    /// Keeps `submission` from being ordered until a quorum has read its ids. Returns false if too many wait.
+    /// Keeps `submission` from being ordered until a quorum has read its ids. Returns false if its bank
+    /// already has as many of the slots as are free.
     pub fn hold_request(&self, submission: Submission) -> bool {
         let (mut held_requests, digest) = (self.held_requests.lock(), submission.request.digest());
-        if held_requests.len() < MAX_HELD_REQUEST_COUNT {
+        let submitter = submission.request.submitter();
+        let is_own = |held: &&HeldRequest| held.submission.request.submitter() == submitter;
+        let own_count = held_requests.values().filter(is_own).count();
+        if own_count < MAX_HELD_REQUEST_COUNT - held_requests.len() {
             held_requests.entry(digest).or_insert(HeldRequest {
                 submission,
                 held_at: Instant::now(),

@@ -53,6 +53,8 @@ pub struct Fixture {
     pub shard: ServiceShard,
     pub matcher: BlockMatcher,
     pub now: Instant,
+    /// The estimate for the old ids of each request.
+    pub read_time_us: f64,
     next_id: u128,
     store: Store,
     parent: Option<Arc<Block>>,
@@ -94,6 +96,7 @@ impl Fixture {
             matcher: BlockMatcher::new(&limits),
             limits,
             now,
+            read_time_us: 0.0,
             next_id: 1,
             store: store.unwrap(),
             parent: None,
@@ -129,7 +132,7 @@ impl Fixture {
         is_resend: bool,
     ) -> Result<(), Refusal> {
         let env = Environment {
-            estimate_read_time_us: &|_| 0.0,
+            estimate_read_time_us: &|_| self.read_time_us,
             directory: &self.directory,
             status: &self.status,
             key_checks: &self.key_checks,

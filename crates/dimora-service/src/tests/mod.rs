@@ -4,6 +4,7 @@ mod admission;
 mod admission_queue;
 mod answers;
 mod fixture;
+mod old_ids;
 mod prepaid_resolutions;
 mod queue_fixture;
 mod resends;

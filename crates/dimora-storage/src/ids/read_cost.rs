@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use dimora_types::{SignedRequest, TransferKey};
+use dimora_types::{Operation, Query, SignedRequest, Transfer, TransferKey};
 
 use super::key::{IndexKey, get_id_time};
 use super::prepared::IdProber;
@@ -52,15 +52,48 @@ impl ReadCost {
 impl IdProber {
     /// Returns microseconds. New random ids make it negative, to cancel those that seem old by chance.
     pub fn estimate_read_time_us(&self, request: &SignedRequest) -> f64 {
-        let (Some(payer), id_count @ 1..) =
-            (request.submitter().as_bank(), request.transfer_count())
-        else {
+        let Some(bank) = request.submitter().as_bank() else {
             return 0.0;
         };
-        let stride = (id_count / SAMPLE_STRIDE).clamp(1, SAMPLE_STRIDE);
+        let operation_count = request.operation_count();
+        if request.transfer_count() == 0 {
+            let keys = match request.decode_operation() {
+                Operation::Resolve(resolutions) => resolutions.iter().map(|it| it.key).collect(),
+                Operation::Query {
+                    query: Query::Transfer(key),
+                    ..
+                } => vec![key],
+                _ => Vec::new(),
+            };
+            return self.estimate_keys_us(keys.iter().copied(), keys.len(), keys.len());
+        }
+        let keys = (request.transfer_ids()).map(|id| TransferKey { payer: bank, id });
+        // An undated id has a marker to read too, and a text id has guards.
+        let own_time_us = self.estimate_keys_us(keys, request.transfer_count(), operation_count);
+        if operation_count == request.transfer_count() {
+            return own_time_us;
+        }
+        let get_original_key = |transfer: Transfer| {
+            let (payer, id) = (transfer.payee, transfer.return_of?.original_id);
+            Some(TransferKey { payer, id })
+        };
+        let keys = Vec::from_iter(request.transfers().filter_map(get_original_key));
+        own_time_us + self.estimate_keys_us(keys.iter().copied(), keys.len(), keys.len())
+    }
+
+    /// The `key_count` keys cause `lookup_count` lookups together.
+    fn estimate_keys_us(
+        &self,
+        keys: impl Iterator<Item = TransferKey>,
+        key_count: usize,
+        lookup_count: usize,
+    ) -> f64 {
+        if key_count == 0 {
+            return 0.0;
+        }
+        let stride = (key_count / SAMPLE_STRIDE).clamp(1, SAMPLE_STRIDE);
         // A bank must not know which ids are tested.
-        let ids = request.transfer_ids().skip(rand::random_range(0..stride));
-        let keys = Vec::from_iter(ids.step_by(stride).map(|id| TransferKey { payer, id }));
+        let keys = Vec::from_iter(keys.skip(rand::random_range(0..stride)).step_by(stride));
         let view = &self.view;
         let open_keys = (keys.iter().enumerate())
             .filter(|(_, key)| view.may_have_key(key))
@@ -71,8 +104,7 @@ impl IdProber {
             .filter(|it| get_id_time(it.id).is_none())
             .count();
         let charged_count = old_count as f64 - random_count as f64 / FALSE_MATCH_DIVISOR;
-        // An undated id has a marker to read too, and a text id has guards.
-        let lookups_per_sample = request.operation_count() as f64 / keys.len() as f64;
+        let lookups_per_sample = lookup_count as f64 / keys.len() as f64;
         let key_time_us = f64::from(self.state.read_cost.0.load(Ordering::Relaxed)) / 1000.0;
         charged_count * lookups_per_sample * key_time_us
     }

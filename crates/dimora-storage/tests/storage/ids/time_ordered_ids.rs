@@ -210,6 +210,48 @@ fn admission_charges_only_for_ids_that_are_old() {
 }
 
 #[test]
+fn admission_estimates_the_old_ids_of_resolutions_returns_and_queries() {
+    let fixture = Fixture::create(20_000);
+    let store = &mut fixture.open_store().unwrap();
+    let new_ids = build_ids(START_MS..START_MS + 1);
+    fixture.send_ids(store, 1, &new_ids).unwrap();
+    let old_id = fixture.list_preloaded_ids(1, 3000)[0];
+    for (id, is_old) in [(old_id, true), (new_ids[0], false)] {
+        let (payer, created_at) = (BankId(1), Timestamp(START_MS));
+        let key = TransferKey { payer, id };
+        let resolution = Resolution {
+            key,
+            decision: Decision::Accept,
+            created_at,
+        };
+        let return_id = build_ordered_id(START_MS + 5000, 0);
+        let return_transfer = Transfer {
+            return_of: Some(Return {
+                original_id: id,
+                reason: "AC04".parse().unwrap(),
+            }),
+            ..Transfer::new(return_id, payer, Amount(1), Currency::EUR, created_at)
+        };
+        let query = Operation::Query {
+            nonce: Default::default(),
+            query: Query::Transfer(key),
+        };
+        for operation in [
+            Operation::Resolve(vec![resolution]),
+            Operation::Transfers(vec![return_transfer]),
+            query,
+        ] {
+            let request = (fixture.cluster).sign_request(Submitter::Bank(BankId(3)), &operation);
+            let time_us = store
+                .executor
+                .get_preparer()
+                .estimate_read_time_us(&request);
+            assert_eq!(time_us > 0.0, is_old, "{operation:?}");
+        }
+    }
+}
+
+#[test]
 fn prefetched_ids_need_no_read_in_their_block_until_they_expire() {
     let fixture = Fixture::create(20_000);
     let store = &mut fixture.open_store().unwrap();
