@@ -1,7 +1,8 @@
 //! Estimates how long this node's batches take to be certified without a queue, and derives the delay
 //! that the admission window aims for.
 //!
-//! The baseline is the shortest recent time. A delay above it is taken for a queue until that is refuted,
+//! The baseline is the round trip to the current quorum, or the shortest recent time if that is longer, as it
+//! is when hostile nodes answer promptly and ack late. A delay above it is taken for a queue until that is refuted,
 //! and then counts as part of the route for as long as no certificate is faster.
 
 use std::time::Duration;
@@ -14,7 +15,7 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The greatest target is this much above twice the long-term expected time, which no queue raises.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
 
-/// The baseline may rise by this fraction of the elapsed time, as it must when a near node fails.
+/// The baseline may rise by this fraction of the elapsed time, as it must when a near node acks late.
 const BASELINE_RISE_DIVISOR: u32 = 100;
 
 /// A standing queue cannot raise the baseline beyond this.
@@ -71,10 +72,7 @@ impl RouteDelay {
     }
 
     pub fn get_baseline(&self) -> Duration {
-        if self.expected_time.recent > MAX_BASELINE {
-            return self.expected_time.recent;
-        }
-        self.min_delay.unwrap_or(MAX_BASELINE)
+        (self.min_delay.unwrap_or(MAX_BASELINE)).max(self.expected_time.recent)
     }
 
     pub fn get_target(&self) -> Duration {

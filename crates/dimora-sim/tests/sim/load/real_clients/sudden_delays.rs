@@ -116,19 +116,11 @@ fn measure_wait_after_follower_crash(far_rtt_ms: u64) -> Result<Duration, Violat
     Ok(simulation.get_longest_wait_since(start))
 }
 
-/// The baseline follows a route only above 300 ms, so the ack pacer takes a shorter one for a queue.
 #[test]
-#[should_panic(expected = "the follower's crash limits the busy bank")]
-fn follower_crash_beside_a_route_of_270_ms_limits_no_busy_bank() {
-    let max_wait = from_ms(1300);
-    let control_wait = measure_wait_after_follower_crash(330).unwrap();
-    assert!(
-        control_wait < max_wait,
-        "the control waits {control_wait:?}"
-    );
-    let wait = measure_wait_after_follower_crash(270).unwrap();
-    assert!(
-        wait < max_wait,
-        "the follower's crash limits the busy bank: it waits {wait:?}"
-    );
+fn follower_crash_beside_a_route_of_270_ms_limits_no_busy_bank() -> TestResult {
+    for far_rtt_ms in [190, 270, 330] {
+        let wait = measure_wait_after_follower_crash(far_rtt_ms)?;
+        assert!(wait < from_ms(1300), "{far_rtt_ms} ms: {wait:?}");
+    }
+    Ok(())
 }
