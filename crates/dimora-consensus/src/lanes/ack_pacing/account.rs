@@ -52,10 +52,11 @@ impl RateAccount {
 
     /// Returns the least rate that the lane would have without `limit`.
     pub(super) fn estimate_demand(&self, limit: f64) -> f64 {
+        let rate = self.mean_rate.max(self.recent_rate);
         if self.has_credit() {
-            self.mean_rate
+            rate
         } else {
-            self.mean_rate.max(limit)
+            rate.max(limit)
         }
     }
 }

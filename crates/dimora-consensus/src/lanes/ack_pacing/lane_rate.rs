@@ -25,7 +25,7 @@ pub const MAX_LIMIT_MULTIPLE: f64 = 8.0;
 const MAX_INCREASE_FACTOR: f64 = 1.125;
 const MIN_DECREASE_FACTOR: f64 = 0.5;
 
-/// While the greatest limit binds more than f lanes, it doubles in this time.
+/// While the limit binds more than f lanes, it doubles in this time.
 const DOUBLING_TIME: Duration = Duration::from_millis(250);
 
 /// The limit is at least this multiple of the rate that is exempt from it.
@@ -162,14 +162,15 @@ impl LaneRate {
         self.sample_count += 1;
     }
 
-    /// If more than f lanes lack credit, a correct one does. So the greatest limit needs no room for the
-    /// load that many banks bring at once.
+    /// If more than f lanes lack credit, a correct one does. So the limit needs no room for the load that
+    /// many banks bring at once, and a backlog does not wait for a limit that its own cause has lowered.
     fn follow_correct_lanes(&mut self, accounts: &mut [&mut RateAccount], elapsed: Duration) {
         let blocked_count = accounts.iter().filter(|it| !it.has_credit()).count();
         let is_correct_lane_blocked = blocked_count > (accounts.len() - 1) / 3;
-        if is_correct_lane_blocked && self.limit >= self.get_max_limit() && !self.is_disk_late {
-            self.limit *= elapsed.div_duration_f64(DOUBLING_TIME).min(1.0).exp2();
-            self.exempt_limit = self.limit;
+        if is_correct_lane_blocked && !self.is_disk_late {
+            let factor = elapsed.div_duration_f64(DOUBLING_TIME).min(1.0).exp2();
+            self.exempt_limit = self.get_current_limit() * factor;
+            self.limit = self.limit.max(self.exempt_limit);
             for account in accounts {
                 account.mean_rate = account.mean_rate.max(account.recent_rate);
             }
