@@ -35,6 +35,10 @@ const MIN_HEAVY_RATE: u64 = 25;
 const HEAVY_VERIFIER_TIMEOUT: Duration = Duration::from_millis(300);
 const HEAVY_FALLBACK_DURATION: Duration = Duration::from_millis(500);
 
+/// This replaces [`LAG_SUBSTITUTE_DURATION`] for a short lag on a heavy lane. A slow verifier lags at every
+/// sample and so keeps its substitute, whereas a late thread on a busy machine must not add two fifths to the checks.
+const HEAVY_LAG_SUBSTITUTE_DURATION: Duration = Duration::from_millis(100);
+
 /// Times one height of a lane until it is certified, and then the next one that it is given.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CertificationTimer(Option<(Height, Duration)>);
@@ -109,12 +113,17 @@ pub struct Substitutes {
     /// For how long the height of `stored_timer` has waited for its certificate.
     certificate_wait: Duration,
     for_lag: ExpiringCount,
+    for_long_lag: ExpiringCount,
     for_timeout: ExpiringCount,
 }
 
 impl Substitutes {
     pub fn get_count(&self, uptime: Duration) -> usize {
-        (self.for_lag.get_count(uptime)).max(self.for_timeout.get_count(uptime))
+        let counts = [self.for_lag, self.for_long_lag, self.for_timeout];
+        counts
+            .map(|it| it.get_count(uptime))
+            .into_iter()
+            .fold(0, usize::max)
     }
 
     /// Returns true if a batch that a quorum has stored has lacked verifiers for a tick.
@@ -156,7 +165,11 @@ impl Substitutes {
         if let Some(height) = (self.short_lag).poll_height(stored_height, LAG_TIMEOUT, uptime) {
             // This adds less than half to the work, and nothing in a cluster of 4 nodes.
             let count = count_late_verifiers(height).min(env.committee.max_faulty() / 2);
-            (self.for_lag).raise_count(count, LAG_SUBSTITUTE_DURATION, uptime);
+            let duration = match self.is_heavy {
+                true => HEAVY_LAG_SUBSTITUTE_DURATION,
+                false => LAG_SUBSTITUTE_DURATION,
+            };
+            self.for_lag.raise_count(count, duration, uptime);
         }
         let (timeout, duration) = match self.is_heavy {
             true => (HEAVY_VERIFIER_TIMEOUT, HEAVY_FALLBACK_DURATION),
@@ -166,7 +179,7 @@ impl Substitutes {
             && let Some(height) = self.long_lag.poll_height(stored_height, timeout, uptime)
         {
             let count = count_late_verifiers(height);
-            (self.for_lag).raise_count(count, LAG_SUBSTITUTE_DURATION, uptime);
+            (self.for_long_lag).raise_count(count, LAG_SUBSTITUTE_DURATION, uptime);
         }
 
         let (height, wait) = self.stored_timer.update(stored_height, lane, uptime);
