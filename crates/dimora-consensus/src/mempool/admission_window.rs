@@ -40,6 +40,9 @@ const GAP_MULTIPLE: u32 = 3;
 /// A longer gap is a stall, whose backlog must wait where the banks are served fairly.
 const MAX_GAP: Duration = Duration::from_secs(1);
 
+/// The window covers a recent gap of up to this length on top of its target.
+const MAX_JITTER: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Copy, Debug)]
 struct SealedBatch {
     height: Height,
@@ -143,6 +146,12 @@ impl AdmissionWindow {
         })
     }
 
+    /// Returns the part of a delay that the recent gaps between certificates explain. A standing queue
+    /// delivers them evenly, whereas slow syncs and late threads interrupt them at any load.
+    pub fn get_jitter(&self) -> Duration {
+        self.longest_gap.min(MAX_JITTER)
+    }
+
     /// Call it at each tick.
     pub fn classify_delay(&mut self, running_time: Duration) {
         let delay = self.get_queueing_delay(running_time);
@@ -220,8 +229,8 @@ impl AdmissionWindow {
         let bytes_per_s = sample.in_flight_bytes as f64 / sample.delay.as_secs_f64();
         let decay = RESET_TIME.div_duration_f64(RESET_TIME + sample.elapsed);
         self.certified_bytes_per_s = bytes_per_s.max(self.certified_bytes_per_s * decay);
-        let target = self.route.get_target();
         let max_target = self.route.get_max_target();
+        let target = (self.route.get_target() + self.get_jitter()).min(max_target);
         let mut lower_bound = bytes_per_s * max_target.as_secs_f64();
         if sample.delay <= max_target {
             lower_bound = lower_bound.max(self.limit_bytes);

@@ -83,8 +83,10 @@ impl Replica {
         let master_primary = self.agreement.master().primary();
         let is_congested = self.mempool.window().is_congested(env.running_time());
         lanes.assign_verification(env, master_primary, &self.peers, is_congested);
+        let window = self.mempool.window();
         let backlog = Backlog {
-            certificate_delay: self.mempool.window().get_queueing_delay(env.running_time()),
+            certificate_delay: (window.get_queueing_delay(env.running_time()))
+                .saturating_sub(window.get_jitter()),
             write_delay: self.committer.get_wait(env),
             write_baseline: self.peers[env.node].get_sync_baseline(),
             master_delay: self.replacement.classify_master_delay(env),
