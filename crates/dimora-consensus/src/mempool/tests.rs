@@ -71,7 +71,7 @@ fn only_the_own_lane_counts_against_the_budget() {
     let mut fixture = Fixture::new();
     let request_bytes = fixture.sign_request(1).encoded_len();
     fixture.store_foreign_batch((10..20).map(|bank| fixture.sign_request(bank)).collect());
-    fixture.env.config.lane_budget_bytes = 2 * request_bytes;
+    fixture.env.config.lane_budget_bytes = request_bytes;
     let admissions = [1, 2, 3].map(|bank| fixture.admit_request(fixture.sign_request(bank), false));
     assert_eq!(
         admissions,
