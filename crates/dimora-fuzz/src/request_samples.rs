@@ -143,6 +143,10 @@ pub fn build_requests() -> Vec<Arc<SignedRequest>> {
                 (id == 1).then(|| Guard::new("key", &id, GuardMode::AnyOutcome)),
                 None,
             ],
+            extra_guards: [
+                None,
+                Some(Guard::new("extra", "value", GuardMode::OnSuccess)),
+            ],
             customer_digest: (id == 3).then_some(7),
         },
         note: (PayerNote::new(b"TP-1").filter(|_| id == 1)).map(Arc::new),
@@ -160,6 +164,7 @@ pub fn build_requests() -> Vec<Arc<SignedRequest>> {
     let queries = [
         Query::Accounts,
         Query::Transfer(key),
+        Query::Transfers(vec![key]),
         Query::FindBank("AAAADEFF123".parse().expect("the alias is valid")),
         Query::GetBank(BankId(1)),
         Query::AdminSequence,

@@ -6,14 +6,14 @@
 //!
 //! Release 0.3.0 wrote those keys with the branch's own id, and the ledger keeps some of them for
 //! good. A bank may also still run that release. So a transfer to such a branch checks and writes
-//! these *branch guards* too.
+//! these *branch guards* too, as its extra guards.
 //!
 //! [`BankResolver::find_head_office`]: crate::banks::BankResolver::find_head_office
 
 use dimora_client::{Client, ClientError};
 use dimora_types::{
     BankId, ClusterFile, Guard, GuardLookup, GuardMode, Height, MAX_GUARD_LOOKUP_COUNT, Outcome,
-    Query, RepeatChecks, Transfer,
+    Query, Transfer,
 };
 use futures::future::try_join_all;
 
@@ -37,46 +37,6 @@ pub(crate) fn derive_stable_guards(
     (derive_guards(&to_head_office), payee_guards)
 }
 
-/// Makes the ledger compare both the guards and the branch guards of `items`. A single one of each fits in
-/// a transfer. Of two each, the transfer keeps its branch guards, which are all that release 0.3.0
-/// reads. The others are looked up, and are sent only if they are in conflict, so that the ledger
-/// records that conflict.
-pub(crate) async fn apply_branch_guards(
-    client: &Client,
-    items: &mut [AmendableTransfer],
-) -> Result<(), ClientError> {
-    let mut full_items = Vec::new();
-    for item in items.iter_mut() {
-        match (&mut item.transfer.repeat_checks.guards, item.branch_guards) {
-            (_, [None, None]) => {}
-            ([_, slot @ None], [guard, None]) | ([slot @ None, _], [None, guard]) => *slot = guard,
-            _ => full_items.push(item),
-        }
-    }
-    let lookups = (full_items.iter())
-        .map(|item| build_lookup(&item.transfer, item.transfer.repeat_checks.guards));
-    let conflicts = look_up_guards(client, lookups.collect()).await?;
-    for (item, has_conflict) in full_items.into_iter().zip(conflicts) {
-        if !has_conflict {
-            item.transfer.repeat_checks.guards = item.branch_guards;
-        }
-    }
-    Ok(())
-}
-
-/// Returns for each of `items` whether one of its guards or branch guards would stop it as a new id.
-pub(crate) async fn find_guard_conflicts(
-    client: &Client,
-    items: &[AmendableTransfer],
-) -> Result<Vec<bool>, ClientError> {
-    let lookups = items.iter().flat_map(|item| {
-        [item.transfer.repeat_checks.guards, item.branch_guards]
-            .map(|guards| build_lookup(&item.transfer, guards))
-    });
-    let conflicts = look_up_guards(client, lookups.collect()).await?;
-    Ok(conflicts.chunks(2).map(|it| it.contains(&true)).collect())
-}
-
 pub(crate) fn convert_to_check(guard: Guard) -> Guard {
     Guard {
         mode: GuardMode::CheckOnly,
@@ -84,21 +44,16 @@ pub(crate) fn convert_to_check(guard: Guard) -> Guard {
     }
 }
 
-fn build_lookup(transfer: &Transfer, guards: Guards) -> GuardLookup {
-    GuardLookup {
-        created_at: transfer.created_at,
-        checks: RepeatChecks {
-            guards,
-            ..transfer.repeat_checks
-        },
-    }
-}
-
-/// Returns for each of `lookups` whether it is in conflict.
-async fn look_up_guards(
+/// Returns for each of `items` whether one of its guards would stop it as a new id.
+pub(crate) async fn find_guard_conflicts(
     client: &Client,
-    lookups: Vec<GuardLookup>,
+    items: &[AmendableTransfer],
 ) -> Result<Vec<bool>, ClientError> {
+    let lookups = items.iter().map(|item| GuardLookup {
+        created_at: item.transfer.created_at,
+        checks: item.transfer.repeat_checks,
+    });
+    let lookups: Vec<_> = lookups.collect();
     let mut reads = Vec::new();
     for page in lookups.chunks(MAX_GUARD_LOOKUP_COUNT) {
         let count = page.len();

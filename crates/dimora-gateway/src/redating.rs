@@ -4,7 +4,8 @@
 //! `record_limit` or `created_in_future` proves that the id has no outcome, and that this time is
 //! not before the id window. The transfer is then sent again, dated by ledger time. Its record
 //! outlasts the id window of the first time: after `record_limit` because it is dated later, and
-//! after `created_in_future` because the ledger has retained the id for that time.
+//! after `created_in_future` because the ledger has retained the id for that time. The ledger also
+//! answers `record_limit` to the later new transfers of that request, so the resend keeps their order.
 //!
 //! A branch's BIC names its head office until the branch registers, so a conflict with an earlier
 //! transfer may be a true repeat. It is sent again to the head office, which pays nothing because
@@ -15,18 +16,16 @@ use std::time::Duration;
 
 use dimora_client::{Client, ClientError, DetailsKeyring, NoteCipher, Payment, Verified};
 use dimora_types::{
-    BankId, ClusterFile, ConflictReason, FirstStatus, PayerNote, RejectReason, Timestamp, Transfer,
+    BankId, ClusterFile, ConflictReason, FirstStatus, PayerNote, Timestamp, Transfer,
     TransferResult, TransferStatus, UnknownReason, compute_ciphertext_length,
     count_fitting_lengths, is_bic, measure_encoded_len,
 };
 
 use crate::account::read_suspension;
-use crate::guards::Guards;
-use crate::identity::{apply_branch_guards, is_registered_since};
+use crate::identity::is_registered_since;
 use crate::time::MAX_CLOCK_LEAD;
 
 const RECORD_LIMIT: TransferStatus = TransferStatus::Unknown(UnknownReason::RecordLimit);
-const CHAIN_FAILURE: TransferStatus = TransferStatus::Rejected(RejectReason::LinkedTransferFailed);
 
 /// The ledger retains the id of any number of transfers that are dated this far ahead.
 pub const MAX_RETAINED_LEAD: Duration = Duration::from_hours(24);
@@ -50,8 +49,6 @@ pub struct AmendableTransfer {
     has_bic: bool,
     /// See [`crate::banks::BankResolver::find_head_office`].
     head_office: Option<BankId>,
-    /// See [`crate::identity`].
-    pub(crate) branch_guards: Guards,
 }
 
 impl AmendableTransfer {
@@ -65,7 +62,6 @@ impl AmendableTransfer {
             is_digest_optional: false,
             has_bic: is_bic(&payee_alias.to_ascii_uppercase()),
             head_office,
-            branch_guards: [None; 2],
         }
     }
 
@@ -76,11 +72,7 @@ impl AmendableTransfer {
             MAX_DETAILS_HEADER_BYTES + compute_ciphertext_length(details.len() + reference_length)
         });
         let note_length = self.note.as_ref().map_or(0, measure_encoded_len);
-        let guard_length = match self.branch_guards {
-            [Some(guard), None] | [None, Some(guard)] => guard.key.len() + guard.value.len(),
-            _ => 0,
-        };
-        measure_encoded_len(&self.transfer) + details_length + note_length + guard_length
+        measure_encoded_len(&self.transfer) + details_length + note_length
     }
 
     fn build_payment(&self, amendment: Option<Transfer>, cipher: Option<&NoteCipher>) -> Payment {
@@ -162,10 +154,9 @@ impl RedatingTimes {
 /// Sends one transfer, and once more if its answer calls for an amendment. The answer has one result.
 pub async fn send_transfer_with_redating(
     keyring: &DetailsKeyring,
-    mut item: AmendableTransfer,
+    item: AmendableTransfer,
 ) -> Result<Verified<Vec<TransferResult>>, ClientError> {
     let client = keyring.client();
-    apply_branch_guards(client, std::slice::from_mut(&mut item)).await?;
     let cipher = item.note.and_then(|_| keyring.set_up_note_cipher());
     let answer = keyring
         .send_payments(vec![item.build_payment(None, cipher.as_ref())])
@@ -191,31 +182,24 @@ pub(crate) struct CallResults {
     pub results: Vec<Result<TransferResult, Arc<ClientError>>>,
     /// The last answer that has arrived.
     pub answer: Option<Verified<Vec<TransferResult>>>,
-    /// The transfers that are rejected because their own `record_limit` had failed their chain.
-    pub chain_failure_indexes: Vec<usize>,
 }
 
 /// Sends `items` as one request, and all of them once more if one needs an amendment, so that one
 /// receipt has every status. If that second request fails, the others keep their first results.
 pub(crate) async fn send_transfers_with_redating(
     keyring: &DetailsKeyring,
-    mut items: Vec<AmendableTransfer>,
+    items: Vec<AmendableTransfer>,
 ) -> CallResults {
     let client = keyring.client();
     let first_note = items.iter().find_map(|item| item.note);
     let cipher = first_note.and_then(|_| keyring.set_up_note_cipher());
-    let send_first_request = async {
-        apply_branch_guards(client, &mut items).await?;
-        let payments = (items.iter()).map(|item| item.build_payment(None, cipher.as_ref()));
-        keyring.send_payments(payments.collect()).await
-    };
-    let first_answer = match send_first_request.await {
+    let payments = (items.iter()).map(|item| item.build_payment(None, cipher.as_ref()));
+    let first_answer = match keyring.send_payments(payments.collect()).await {
         Ok(answer) => answer,
         Err(error) => {
             return CallResults {
                 results: vec![Err(Arc::new(error)); items.len()],
                 answer: None,
-                chain_failure_indexes: Vec::new(),
             };
         }
     };
@@ -229,10 +213,8 @@ pub(crate) async fn send_transfers_with_redating(
         return CallResults {
             results,
             answer: Some(first_answer),
-            chain_failure_indexes: Vec::new(),
         };
     }
-    let mut chain_failure_indexes = list_chain_failures(&items, &first_answer.value);
     let payments = (items.iter().zip(&amendments))
         .map(|(item, amendment)| item.build_payment(amendment.clone(), cipher.as_ref()));
     let answer = match keyring.send_payments(payments.collect()).await {
@@ -251,23 +233,10 @@ pub(crate) async fn send_transfers_with_redating(
             first_answer
         }
     };
-    chain_failure_indexes.retain(|index| answer.value[*index].status == CHAIN_FAILURE);
     CallResults {
         results,
         answer: Some(answer),
-        chain_failure_indexes,
     }
-}
-
-/// Returns the index of each `record_limit` whose chain has a member with `linked_transfer_failed`.
-fn list_chain_failures(items: &[AmendableTransfer], results: &[TransferResult]) -> Vec<usize> {
-    let indexes: Vec<_> = (0..items.len()).collect();
-    let chains = indexes.split_inclusive(|index| !items[*index].transfer.is_linked);
-    let failed_chains =
-        chains.filter(|chain| chain.iter().any(|it| results[*it].status == CHAIN_FAILURE));
-    (failed_chains.flatten().copied())
-        .filter(|index| results[*index].status == RECORD_LIMIT)
-        .collect()
 }
 
 /// What the first request decided is no duplicate of the call.

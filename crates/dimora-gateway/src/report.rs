@@ -221,7 +221,6 @@ fn describe_unknown(reason: UnknownReason) -> &'static str {
 fn describe_conflict(attribute: &str, first_status: FirstStatus) -> String {
     let outcome = match first_status {
         FirstStatus::Settled => "has settled; do not pay again",
-        // The ledger repeats a recorded conflict after the first transfer has ended.
         FirstStatus::Pending => "was pending; do not pay again unless it fails",
         FirstStatus::Rejected(_) => "was rejected, so neither has moved money",
     };
@@ -270,11 +269,5 @@ pub(crate) async fn send_and_report(
     let call = send_transfers_with_redating(keyring, items).await;
     let results = ids.into_iter().zip(&call.results);
     let reports = results.map(|(id, result)| TransferReport::from_call_result(id, result));
-    let mut reports: Vec<_> = reports.collect();
-    for index in call.chain_failure_indexes {
-        let message =
-            "it first got record_limit, which failed its chain; send the chain with new ids";
-        reports[index].message = Some(message.into());
-    }
-    (reports, call.answer)
+    (reports.collect(), call.answer)
 }

@@ -42,6 +42,7 @@ fn draw_checks() -> RepeatChecks {
     RepeatChecks {
         is_undated: true,
         guards: guards.map(|mode| Some(Guard::new(&rand::random::<u128>(), "", mode))),
+        extra_guards: [None; 2],
         customer_digest: None,
     }
 }

@@ -137,6 +137,7 @@ impl Workload<'_> {
                     guards: [GuardMode::AnyOutcome, GuardMode::OnSuccess].map(|mode| {
                         (self.arguments.guards).then(|| Guard::new(&(id, mode as u8), &id, mode))
                     }),
+                    extra_guards: [None; 2],
                     customer_digest: None,
                 },
                 ..transfer

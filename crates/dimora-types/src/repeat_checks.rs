@@ -4,7 +4,8 @@
 //! Encoding: one byte of flags, then each present guard (key of 16 bytes, value of 8) and the
 //! customers' digest (4). Flag 1 is `is_undated` and flag 2 the digest. Bits 2 and 3 hold the first
 //! guard's [`GuardMode`], bits 4 and 5 the second's, and 0 there means no guard. A transfer without
-//! checks omits the byte, so it is never 0.
+//! checks omits the byte, so it is never 0. With flag 64, the extra guards follow: a byte with
+//! their modes in the same bits, which is never 0, and each present guard.
 
 use std::io;
 
@@ -22,7 +23,9 @@ const FLAG_UNDATED: u8 = 1;
 const FLAG_CUSTOMERS: u8 = 2;
 /// The position of each guard's mode in the flags.
 const GUARD_MODE_SHIFTS: [u32; 2] = [2, 4];
-const KNOWN_FLAGS: u8 = 63;
+const GUARD_MODE_FLAGS: u8 = 60;
+const FLAG_EXTRA_GUARDS: u8 = 64;
+const KNOWN_FLAGS: u8 = 127;
 
 /// None of these is a payment detail, except that two digests of customers must be equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +33,8 @@ pub struct RepeatChecks {
     /// A later copy of the transfer may have any creation time, so its id must never be forgotten.
     pub is_undated: bool,
     pub guards: [Option<Guard>; 2],
+    /// They act like `guards`. Programs and nodes from before rule version 5 cannot decode them.
+    pub extra_guards: [Option<Guard>; 2],
     /// A digest of the debtor and the creditor.
     pub customer_digest: Option<u32>,
 }
@@ -79,6 +84,7 @@ impl RepeatChecks {
     pub const NONE: Self = Self {
         is_undated: false,
         guards: [None; 2],
+        extra_guards: [None; 2],
         customer_digest: None,
     };
 
@@ -88,7 +94,7 @@ impl RepeatChecks {
     }
 
     pub fn list_guards(&self) -> impl Iterator<Item = &Guard> + Clone {
-        self.guards.iter().flatten()
+        self.guards.iter().chain(&self.extra_guards).flatten()
     }
 
     /// The number of keys that execution looks up for these checks, beside the transfer's id.
@@ -99,44 +105,72 @@ impl RepeatChecks {
     }
 }
 
+fn encode_modes(guards: &[Option<Guard>; 2]) -> u8 {
+    let modes = guards.iter().map(|it| it.map_or(0, |it| it.mode as u8));
+    (modes
+        .zip(GUARD_MODE_SHIFTS)
+        .map(|(mode, shift)| mode << shift))
+    .sum()
+}
+
+fn write_guards(guards: &[Option<Guard>; 2], writer: &mut impl io::Write) -> io::Result<()> {
+    (guards.iter().flatten()).try_for_each(|guard| (guard.key, guard.value).serialize(writer))
+}
+
+fn read_flags(reader: &mut impl io::Read, known_flags: u8) -> io::Result<u8> {
+    let flags = u8::deserialize_reader(reader)?;
+    if flags == 0 || flags & !known_flags != 0 {
+        return Err(build_decode_error(format!(
+            "the repeat checks have invalid flags {flags:#x}"
+        )));
+    }
+    Ok(flags)
+}
+
+fn read_guards(flags: u8, reader: &mut impl io::Read) -> io::Result<[Option<Guard>; 2]> {
+    let mut guards = [None; 2];
+    for (guard, shift) in guards.iter_mut().zip(GUARD_MODE_SHIFTS) {
+        let mode = match (flags >> shift) & 3 {
+            0 => continue,
+            1 => GuardMode::AnyOutcome,
+            2 => GuardMode::OnSuccess,
+            _ => GuardMode::CheckOnly,
+        };
+        let (key, value) = BorshDeserialize::deserialize_reader(reader)?;
+        *guard = Some(Guard { key, value, mode });
+    }
+    Ok(guards)
+}
+
 impl BorshSerialize for RepeatChecks {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut flags = (FLAG_UNDATED * u8::from(self.is_undated))
-            | (FLAG_CUSTOMERS * u8::from(self.customer_digest.is_some()));
-        for (guard, shift) in self.guards.iter().zip(GUARD_MODE_SHIFTS) {
-            flags |= guard.map_or(0, |guard| guard.mode as u8) << shift;
-        }
+        let extra_modes = Some(encode_modes(&self.extra_guards)).filter(|modes| *modes != 0);
+        let flags = (FLAG_UNDATED * u8::from(self.is_undated))
+            | (FLAG_CUSTOMERS * u8::from(self.customer_digest.is_some()))
+            | encode_modes(&self.guards)
+            | (FLAG_EXTRA_GUARDS * u8::from(extra_modes.is_some()));
         flags.serialize(writer)?;
-        for guard in self.list_guards() {
-            (guard.key, guard.value).serialize(writer)?;
-        }
-        write_if_present(self.customer_digest.as_ref(), writer)
+        write_guards(&self.guards, writer)?;
+        write_if_present(self.customer_digest.as_ref(), writer)?;
+        write_if_present(extra_modes.as_ref(), writer)?;
+        write_guards(&self.extra_guards, writer)
     }
 }
 
 impl BorshDeserialize for RepeatChecks {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let flags = u8::deserialize_reader(reader)?;
-        if flags == 0 || flags & !KNOWN_FLAGS != 0 {
-            return Err(build_decode_error(format!(
-                "the repeat checks have invalid flags {flags:#x}"
-            )));
-        }
-        let mut guards = [None; 2];
-        for (guard, shift) in guards.iter_mut().zip(GUARD_MODE_SHIFTS) {
-            let mode = match (flags >> shift) & 3 {
-                0 => continue,
-                1 => GuardMode::AnyOutcome,
-                2 => GuardMode::OnSuccess,
-                _ => GuardMode::CheckOnly,
-            };
-            let (key, value) = BorshDeserialize::deserialize_reader(reader)?;
-            *guard = Some(Guard { key, value, mode });
-        }
+        let flags = read_flags(reader, KNOWN_FLAGS)?;
+        let guards = read_guards(flags, reader)?;
+        let customer_digest = read_if_flagged(flags & FLAG_CUSTOMERS, reader)?;
+        let extra_modes = match flags & FLAG_EXTRA_GUARDS {
+            0 => 0,
+            _ => read_flags(reader, GUARD_MODE_FLAGS)?,
+        };
         Ok(Self {
             is_undated: flags & FLAG_UNDATED != 0,
             guards,
-            customer_digest: read_if_flagged(flags & FLAG_CUSTOMERS, reader)?,
+            extra_guards: read_guards(extra_modes, reader)?,
+            customer_digest,
         })
     }
 }

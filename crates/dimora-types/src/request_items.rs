@@ -39,6 +39,10 @@ fn count_items(operation: &Operation) -> ItemCounts {
             query: Query::Guards(lookups),
             ..
         } => (0, lookups.iter().map(|it| it.checks.count_lookups()).sum()),
+        Operation::Query {
+            query: Query::Transfers(keys),
+            ..
+        } => (0, keys.len()),
         _ => (0, 0),
     };
     ItemCounts {

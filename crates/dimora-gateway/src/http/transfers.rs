@@ -159,9 +159,13 @@ pub async fn send_bulk_transfers(
         .iter()
         .map(|it| Ok(it.transfer.repeat_checks.guards));
     let clashes = GuardClashes::find(guards)?;
-    let branch_clashes = GuardClashes::find(transfers.iter().map(|it| Ok(it.branch_guards)))?;
+    let branch_clashes = GuardClashes::find(
+        transfers
+            .iter()
+            .map(|it| Ok(it.transfer.repeat_checks.extra_guards)),
+    )?;
     for item in &mut transfers {
-        branch_clashes.resolve_guards(&mut item.branch_guards);
+        branch_clashes.resolve_guards(&mut item.transfer.repeat_checks.extra_guards);
         clashes.resolve_guards(&mut item.transfer.repeat_checks.guards);
     }
     if let Some(index) = (1..count).find(|index| {

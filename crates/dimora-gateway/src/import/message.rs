@@ -362,9 +362,12 @@ impl Planner {
         }
         // A copy under another `MsgId` may have settled.
         let mut invalid = self.build_invalid_transfer(instruction.id, instruction.dates);
-        let guards = item.transfer.repeat_checks.guards;
-        invalid.transfer.repeat_checks.guards = guards.map(|it| it.map(convert_to_check));
-        invalid.branch_guards = item.branch_guards.map(|it| it.map(convert_to_check));
+        let (checks, own_checks) = (
+            item.transfer.repeat_checks,
+            &mut invalid.transfer.repeat_checks,
+        );
+        own_checks.guards = checks.guards.map(|it| it.map(convert_to_check));
+        own_checks.extra_guards = checks.extra_guards.map(|it| it.map(convert_to_check));
         Action::Reject(invalid, rejection)
     }
 

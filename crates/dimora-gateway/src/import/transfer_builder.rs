@@ -142,12 +142,12 @@ impl TransferBuilder {
         transfer.repeat_checks = RepeatChecks {
             is_undated: self.find_date(item).is_none(),
             guards,
+            extra_guards: branch_guards,
             customer_digest: item.customer_digest,
         };
         // A date of the file has begun, whereas an option or an id can be in the future.
         let id_time = get_id_time(item.id, item.id_form, created_at);
         let mut transfer = AmendableTransfer::new(transfer, item.payee.as_str(), head_office);
-        transfer.branch_guards = branch_guards;
         transfer.is_due = ![self.options.created_at, id_time].contains(&Some(created_at));
         transfer.details = (item.details.as_ref()).map(|json| json.as_bytes().into());
         // The details of an ISO 20022 transaction hold its identifiers.

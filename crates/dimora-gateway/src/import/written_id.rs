@@ -67,12 +67,12 @@ impl WrittenId {
             repeat_checks: RepeatChecks {
                 is_undated: date.is_none(),
                 guards,
+                extra_guards: branch_guards,
                 customer_digest: None,
             },
             ..transfer
         };
         let mut item = AmendableTransfer::new(transfer, payee_alias, head_office);
-        item.branch_guards = branch_guards;
         item.note = build_id_note(&self.text);
         item
     }

@@ -13,17 +13,19 @@ use std::collections::BTreeMap;
 
 use dimora_types::{
     Amount, BankId, ConflictReason, Fingerprint, Guard, GuardMode, Height, RejectReason, Timestamp,
-    Transfer, TransferKey, TransferRecord, TransferResult, TransferStatus, UnknownReason,
+    Transfer, TransferKey, TransferRecord, TransferStatus, UnknownReason,
 };
 
 use super::Execution;
+use super::conflicts::GuardConflict;
 use super::repeat_checks::rank_status;
 use crate::books::HolderCounts;
 use crate::ledger::Ledger;
 use crate::permanent::FOR_EVER;
 use crate::store::{LedgerStore, build_internal_record};
 
-/// The status of a guard that only reservations have written on success, once all are released.
+/// The status of a guard that only reservations have written on success, once all are released. From
+/// rule version 5 on, it is a `Conflict` with the last one's rejection instead.
 const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
 
 #[derive(Default)]
@@ -56,7 +58,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         &mut self,
         payer: BankId,
         transfer: &Transfer,
-    ) -> Result<Option<TransferResult>, S::Error> {
+    ) -> Result<Option<GuardConflict>, S::Error> {
         for guard in transfer.repeat_checks.list_guards() {
             let key = self.cursor.get_guard_key(payer, guard);
             let is_other = |stored: &TransferRecord| !has_value(stored, guard);
@@ -73,9 +75,10 @@ impl<S: LedgerStore> Execution<'_, S> {
             if let Some(other) = other
                 && let Some(first_status) = other.status.as_outcome()
             {
-                return Ok(Some(TransferResult {
+                return Ok(Some(GuardConflict {
                     status: TransferStatus::CheckConflict(ConflictReason::SimilarId, first_status),
-                    ..other.to_duplicate()
+                    height: other.height,
+                    guard_key: guard.key,
                 }));
             }
         }
@@ -128,8 +131,13 @@ impl<S: LedgerStore> Execution<'_, S> {
                 };
                 if released.details.amount == Amount::ZERO {
                     released.height = record.height;
-                    released.status = match guard.mode {
-                        GuardMode::OnSuccess => VOID,
+                    released.status = match (guard.mode, record.status.as_outcome()) {
+                        (GuardMode::OnSuccess, Some(rejection))
+                            if self.ledger.rules().updates_pending_conflicts =>
+                        {
+                            TransferStatus::Conflict(rejection)
+                        }
+                        (GuardMode::OnSuccess, _) => VOID,
                         _ => record.status,
                     };
                 }
@@ -151,7 +159,8 @@ impl<S: LedgerStore> Execution<'_, S> {
         if let Some(Amount(end_ms)) = record.extension.returned.take() {
             record.retain_until = Timestamp(end_ms);
         }
-        let is_valid = record.status != VOID && self.is_retained_for(&record, transfer);
+        let is_valid =
+            record.status.as_outcome().is_some() && self.is_retained_for(&record, transfer);
         Ok(StoredGuard {
             guard: is_valid.then_some(record),
             retain_until,

@@ -9,8 +9,8 @@ use super::Execution;
 use crate::prepared::{PreparedBlock, PreparedItem};
 use crate::store::{LedgerStore, derive_guard_key};
 
-/// An item's own key, two guards, and the transfer that it returns.
-const MAX_ITEM_KEY_COUNT: usize = 4;
+/// An item's own key, four guards, and the transfer that it returns.
+const MAX_ITEM_KEY_COUNT: usize = 6;
 
 pub(super) struct ItemCursor<'a> {
     prepared: &'a PreparedBlock,

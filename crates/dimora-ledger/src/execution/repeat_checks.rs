@@ -117,7 +117,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     }
 
     /// Every repeat of a marker is a conflict, so it keeps no fingerprint.
-    fn write_marker(&mut self, key: TransferKey, record: &TransferRecord) {
+    pub(super) fn write_marker(&mut self, key: TransferKey, record: &TransferRecord) {
         let marker = TransferRecord {
             details: PaymentDetails {
                 fingerprint: Fingerprint::Short([0; 8]),

@@ -76,6 +76,10 @@ pub(crate) struct Rules {
     pub defers_stale_requests: bool,
     /// See `FutureTimes`.
     pub separates_future_times: bool,
+    /// After a `record_limit` for a closed time, no later new transfer of that request executes.
+    pub defers_after_closed_time: bool,
+    /// A recorded conflict with a pending guard takes the status with which that guard ends.
+    pub updates_pending_conflicts: bool,
 }
 
 const CURRENT: Rules = Rules {
@@ -105,6 +109,8 @@ const CURRENT: Rules = Rules {
     paces_compaction: true,
     defers_stale_requests: true,
     separates_future_times: true,
+    defers_after_closed_time: true,
+    updates_pending_conflicts: true,
 };
 
 impl Rules {

@@ -11,5 +11,7 @@ pub(super) const RULES: Rules = Rules {
     paces_compaction: false,
     defers_stale_requests: false,
     separates_future_times: false,
+    defers_after_closed_time: false,
+    updates_pending_conflicts: false,
     ..CURRENT
 };

@@ -23,6 +23,7 @@ pub fn derive_checks(TransferId(bytes): TransferId) -> RepeatChecks {
     RepeatChecks {
         is_undated: bytes[1] % 2 == 0,
         guards: [derive_guard(&bytes[2..]), derive_guard(&bytes[5..])],
+        extra_guards: [None, derive_guard(&bytes[10..])],
         customer_digest: (bytes[8] % 4 == 0).then_some(bytes[9].into()),
     }
 }

@@ -182,6 +182,7 @@ fn build_version_4_vectors() -> [(&'static str, Vec<u8>); 5] {
         repeat_checks: RepeatChecks {
             is_undated: true,
             guards,
+            extra_guards: [None; 2],
             customer_digest: Some(7),
         },
         ..transfer.clone()

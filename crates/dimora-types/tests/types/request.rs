@@ -13,6 +13,7 @@ fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
         repeat_checks: RepeatChecks {
             is_undated: true,
             guards: [Some(Guard::new("key", "value", GuardMode::AnyOutcome)); 2],
+            extra_guards: [None; 2],
             customer_digest: Some(7),
         },
         ..build_transfer()
@@ -180,6 +181,7 @@ fn checks_returns_and_pins_count_as_operations() {
         let repeat_checks = RepeatChecks {
             is_undated,
             guards,
+            extra_guards: [None; 2],
             customer_digest: Some(7),
         };
         Operation::Transfers(vec![

@@ -89,6 +89,16 @@ pub fn describe_receipt(
             json!({ "kind": "guards", "conflicts": conflicts }),
             format!("The guards of {owner} are in conflict: {conflicts:?}"),
         ),
+        (Outcome::Records(records), ..) => {
+            let statuses = records
+                .iter()
+                .map(|it| it.map_or("not_found", |it| it.status.as_str()));
+            let statuses: Vec<_> = statuses.collect();
+            describe(
+                json!({ "kind": "transfer_lookups", "statuses": statuses }),
+                format!("Lookups of {owner}: {}", statuses.join(", ")),
+            )
+        }
         (Outcome::Pins(pins), ..) => {
             let [start, end] = [pins.start, pins.end]
                 .map(|count| count.map_or("no pin".to_owned(), |it| format!("{it} entries")));

@@ -1,5 +1,7 @@
 //! A guard stops a payment whose id has been rewritten.
 
+use std::time::Duration;
+
 use dimora_types::GuardMode::*;
 use dimora_types::TransferStatus::*;
 use dimora_types::*;
@@ -136,6 +138,82 @@ fn a_guard_is_pending_until_its_last_reservation_ends() {
         }
         assert_eq!(send_guarded(&mut fixture, 3, 10, mode).status, expected);
     }
+}
+
+/// Returns the first of two transfers, which is pending, and the second, which is in conflict with it.
+fn send_pending_conflict(fixture: &mut Fixture, mode: GuardMode) -> [Transfer; 2] {
+    let transfers = [1, 2].map(|id| {
+        let mut transfer = build_guarded(fixture, id, 10, mode);
+        transfer.is_two_phase = true;
+        transfer.expires_at = Some(fixture.time.saturating_add(Duration::from_secs(10)));
+        transfer.repeat_checks.is_undated = id == 2;
+        transfer
+    });
+    let statuses = extract_statuses(&fixture.send_transfers(1, &transfers));
+    assert_eq!(statuses, [Pending, build_similar(FirstStatus::Pending)]);
+    transfers
+}
+
+#[test]
+fn a_pending_conflict_takes_the_outcome_of_its_guard_and_never_pays() {
+    let rejected = FirstStatus::Rejected;
+    for (decision, first_status) in [
+        (Some(Decision::Accept), FirstStatus::Settled),
+        (
+            Some(Decision::Reject),
+            rejected(RejectReason::RejectedByPayee),
+        ),
+        (None, rejected(RejectReason::Expired)),
+    ] {
+        for mode in [AnyOutcome, OnSuccess] {
+            let mut fixture = Fixture::new();
+            let [_, mut copy] = send_pending_conflict(&mut fixture, mode);
+            if let Some(decision) = decision {
+                fixture.execute_operation(2, fixture.build_resolution(build_key(1, 1), decision));
+            }
+            fixture.run_for(Duration::from_secs(20));
+            fixture.restart();
+            let query = Query::Transfers(vec![build_key(1, 2), build_key(3, 2)]);
+            let nonce = [0; 16];
+            let outcome = fixture.execute_operation(1, Operation::Query { nonce, query });
+            let Outcome::Records(records) = outcome else {
+                panic!("{outcome:?}");
+            };
+            let expected = build_similar(first_status);
+            let statuses = records.iter().map(|it| it.map(|it| it.status));
+            assert_eq!(Vec::from_iter(statuses), [Some(expected), None]);
+            let balances = fixture.get_balances();
+            // The second repeat gets its answer from the marker.
+            for _ in 0..2 {
+                (copy.created_at, copy.expires_at) = (fixture.time, None);
+                assert_eq!(fixture.send_transfer(1, &copy).status, expected);
+                fixture.pass_id_windows();
+            }
+            assert_eq!(fixture.get_balances(), balances);
+        }
+    }
+}
+
+#[test]
+fn a_conflict_that_outlasts_a_settled_guard_never_reads_as_rejected() {
+    let mut fixture = Fixture::new();
+    let [_, mut copy] = send_pending_conflict(&mut fixture, OnSuccess);
+    copy.created_at = fixture.time.saturating_add(ID_WINDOW * 9);
+    fixture.send_transfer(1, &copy);
+    let acceptance = fixture.build_resolution(build_key(1, 1), Decision::Accept);
+    fixture.execute_operation(2, acceptance);
+    fixture.run_for(ID_WINDOW * 3);
+    let other = Transfer {
+        is_two_phase: true,
+        ..build_guarded(&fixture, 3, 10, OnSuccess)
+    };
+    assert_eq!(fixture.send_transfer(1, &other).status, Pending);
+    fixture.execute_operation(
+        2,
+        fixture.build_resolution(build_key(1, 3), Decision::Reject),
+    );
+    let status = fixture.send_transfer(1, &copy).status;
+    assert_eq!(status, build_similar(FirstStatus::Pending));
 }
 
 #[test]

@@ -32,6 +32,8 @@ struct Executed {
     expiry: u64,
     /// The items that have executed the transfer, and ended its reservation.
     items: [Option<Item>; 2],
+    /// The key of the pending guard that has stopped the transfer, and when it was last seen pending.
+    pending_guard: Option<([u8; 16], u64)>,
 }
 
 /// The digest of a request that reads replays, and an index in it.
@@ -42,6 +44,7 @@ pub struct Model {
     /// True for version 3 too.
     pub is_version_2: bool,
     pub is_version_3: bool,
+    pub is_version_5: bool,
     height: Height,
     time: u64,
     /// The size, the running time since, and the height of each open step.
@@ -306,6 +309,9 @@ impl Model {
         let created_at = transfer.created_at.0;
         let item = self.request_digest.map(|digest| (digest, index));
         let is_counted = self.is_retained(&key) || self.is_delayed_retry(&key, created_at);
+        if is_counted {
+            self.update_conflict(key, created_at);
+        }
         let recent =
             (is_counted && self.executed.contains_key(&key)).then(|| self.get_writer(&key));
         if transfer.repeat_checks.is_undated
@@ -336,9 +342,31 @@ impl Model {
             None if transfer.is_two_phase => Pending,
             None => Settled,
         };
-        let result = similar.unwrap_or(self.build_result(status));
+        let result = similar.map_or(self.build_result(status), |it| it.1);
         self.set_status(key, transfer, result, [item, None]);
+        if self.is_version_5 && result.status.first_status() == Some(Pending) {
+            let executed = self.executed.get_mut(&key).unwrap();
+            executed.pending_guard = similar.map(|it| (it.0, self.time / 1000 * 1000));
+        }
         result
+    }
+
+    /// `created_at` is that of a repeat of the transfer under `key`.
+    fn update_conflict(&mut self, key: TransferKey, created_at: u64) {
+        let Some(executed) = self.executed.get_mut(&key) else {
+            return;
+        };
+        let is_recent = |(_, time): &(_, u64)| time + WINDOW_MS >= self.id_horizon;
+        let Some((guard_key, _)) = executed.pending_guard.filter(is_recent) else {
+            return;
+        };
+        let old = (executed.status, executed.height);
+        if let Some(result) = self.checks.update_conflict(&key, guard_key, old) {
+            (executed.status, executed.height) = (result.status, result.height);
+            executed.pending_guard = None;
+        } else if created_at > self.window_starts[&key] {
+            executed.pending_guard = Some((guard_key, self.time / 1000 * 1000));
+        }
     }
 
     fn answer_repeat(
@@ -524,6 +552,7 @@ impl Model {
             status,
             height,
             items,
+            pending_guard: None,
             time: self.time,
             expiry: transfer
                 .expires_at

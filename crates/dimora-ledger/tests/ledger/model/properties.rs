@@ -61,9 +61,10 @@ prop_compose! {
     fn generate_checks()(
         is_undated in prop::bool::weighted(0.2),
         guards in [generate_guard(), generate_guard()],
+        extra_guards in [generate_guard(), generate_guard()],
         customer_digest in prop::option::weighted(0.3, 0..2u32),
     ) -> RepeatChecks {
-        RepeatChecks { is_undated, guards, customer_digest }
+        RepeatChecks { is_undated, guards, extra_guards, customer_digest }
     }
 }
 
@@ -186,6 +187,7 @@ impl Run {
         let bank = request.submitter().as_bank().unwrap();
         self.model.start_block(self.fixture.time);
         let has_version_4_rules = self.fixture.cluster.rule_version >= RuleVersion::V4;
+        self.model.is_version_5 = self.fixture.cluster.rule_version >= RuleVersion::V5;
         self.model.request_digest =
             (has_version_4_rules && request.reads_replays()).then(|| request.digest());
         let mut expected: Vec<_> = match request.decode_operation() {

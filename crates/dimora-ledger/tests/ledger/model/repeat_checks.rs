@@ -24,6 +24,8 @@ pub struct ModelChecks {
     permanent_guards: Guards,
     /// The reservations that have written each guard, and are not released.
     pending_counts: BTreeMap<GuardKey, u32>,
+    /// The rejection that has last made each guard void.
+    releases: BTreeMap<GuardKey, Writer>,
 }
 
 impl Writer {
@@ -66,12 +68,33 @@ impl ModelChecks {
         }
     }
 
+    /// Returns the conflict of `key` with the guard under `guard_key`, unless that is still pending. A marker
+    /// with the `old` status and height takes it too.
+    pub fn update_conflict(
+        &mut self,
+        key: &TransferKey,
+        guard_key: [u8; 16],
+        old: (TransferStatus, Height),
+    ) -> Option<TransferResult> {
+        let guard_key = (key.payer, guard_key);
+        let writer =
+            (self.guards.get(&guard_key)).map_or_else(|| self.releases[&guard_key], |it| it.1);
+        let result = (writer.status != Pending).then(|| writer.build_conflict(SimilarId))?;
+        if let Some(marker) = self.markers.get_mut(key)
+            && (marker.status, marker.height) == old
+        {
+            (marker.status, marker.height) = (result.status, result.height);
+        }
+        Some(result)
+    }
+
+    /// Returns the key of the first guard that is in conflict, and the result.
     pub fn find_similar_id(
         &self,
         payer: BankId,
         checks: &RepeatChecks,
         is_counted: impl Fn(u64) -> bool,
-    ) -> Option<TransferResult> {
+    ) -> Option<([u8; 16], TransferResult)> {
         checks.list_guards().find_map(|guard| {
             let key = (payer, guard.key);
             let recent = (self.guards.get(&key)).filter(|(_, it)| is_counted(it.window_start));
@@ -79,7 +102,7 @@ impl ModelChecks {
                 .filter(|_| checks.is_undated && guard.mode != GuardMode::OnSuccess);
             let mut stored = recent.into_iter().chain(permanent);
             let (_, writer) = stored.find(|(value, _)| *value != guard.value)?;
-            Some(writer.build_conflict(SimilarId))
+            Some((guard.key, writer.build_conflict(SimilarId)))
         })
     }
 
@@ -109,6 +132,7 @@ impl ModelChecks {
                     (stored.status, stored.height) = (writer.status, writer.height);
                 } else if *pending_count == 0 {
                     self.guards.remove(&key);
+                    self.releases.insert(key, writer);
                 }
             }
         }

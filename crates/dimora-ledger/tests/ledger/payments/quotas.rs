@@ -517,3 +517,28 @@ fn the_largest_reservations_fit_the_sizing_of_a_node() {
         "{million_bytes} bytes per million exceeds the sizing"
     );
 }
+
+#[test]
+fn no_new_transfer_of_a_request_overtakes_one_with_a_closed_time() {
+    let (mut fixture, bank) = (Fixture::new(), BankId(1));
+    (fixture.execute_action(AdminAction::SuspendBank { bank })).unwrap();
+    let closed = fixture.build_transfer(RECORD_COUNT, 2, 1);
+    send_copies(&mut fixture, 1, 0..RECORD_COUNT, &closed);
+    fixture.send_transfer(1, &closed);
+    (fixture.execute_action(AdminAction::ResumeBank { bank })).unwrap();
+    fixture.advance_time(SECOND);
+    let [first, mut linked, last] =
+        [1, 2, 3].map(|it| fixture.build_transfer(RECORD_COUNT + it, 2, 1));
+    linked.is_linked = true;
+    let mut transfers = [first.clone(), linked, closed, last, first];
+    let deferred = Unknown(RecordLimit);
+    assert_eq!(
+        extract_statuses(&fixture.send_transfers(1, &transfers)),
+        [Settled, deferred, deferred, deferred, Settled]
+    );
+    transfers[2].created_at = fixture.time;
+    assert_eq!(
+        extract_statuses(&fixture.send_transfers(1, &transfers)),
+        [Settled; 5]
+    );
+}

@@ -236,14 +236,15 @@ const SPELLINGS: [(&str, &str); 3] = [
     ("OKT-1", "2027-10-01"),
 ];
 
-/// Pays the registered branch 1.00 EUR under the first of `ids`, 2.00 EUR under the second, and so on.
-fn send_as_release_0_3(fixture: &Fixture, ids: [&str; 3]) -> Vec<TransferResult> {
+/// Pays `payee` 1.00 EUR under the first of `ids`, 2.00 EUR under the second, and so on.
+fn send_as_release_0_3(fixture: &Fixture, payee: BankId, ids: [&str; 3]) -> Vec<TransferResult> {
     let transfers = ids.iter().zip(1..).map(|(id, amount)| {
         let (amount, now) = (Amount(100 * amount), read_wall_clock());
-        let mut transfer = Transfer::new(derive_text_id(id), BankId(4), amount, Currency::EUR, now);
+        let mut transfer = Transfer::new(derive_text_id(id), payee, amount, Currency::EUR, now);
         transfer.repeat_checks = RepeatChecks {
             is_undated: true,
             guards: derive_id_guards(&transfer, id, IdSource::Call),
+            extra_guards: [None; 2],
             customer_digest: None,
         };
         transfer
@@ -263,7 +264,7 @@ fn release_0_3_finds_the_guards_of_a_payment_to_a_branch() {
         let command = format!("transfer send --id {id} --to Rome --amount {amount}");
         fixture.run_as_bank(1, &command).expect_code(0);
     }
-    for result in send_as_release_0_3(&fixture, SPELLINGS.map(|it| it.1)) {
+    for result in send_as_release_0_3(&fixture, BankId(4), SPELLINGS.map(|it| it.1)) {
         assert!(result.status.is_conflict(), "{result:?}");
     }
     assert_eq!(fixture.get_balance(4), "6.00");
@@ -273,7 +274,7 @@ fn release_0_3_finds_the_guards_of_a_payment_to_a_branch() {
 fn guards_that_release_0_3_wrote_for_a_branch_still_find_their_payments() {
     let fixture = Fixture::start_cluster(4);
     register_branch(&fixture);
-    send_as_release_0_3(&fixture, SPELLINGS.map(|it| it.0));
+    send_as_release_0_3(&fixture, BankId(4), SPELLINGS.map(|it| it.0));
     let gateway = Gateway::start(&fixture, 1);
     let send = |id: &str, payee: &str, amount: u32, expected_status| {
         let body =
@@ -302,4 +303,20 @@ fn guards_that_release_0_3_wrote_for_a_branch_still_find_their_payments() {
         .run_as_bank(1, "transfer import rows.csv")
         .expect_code(0);
     assert_eq!(fixture.get_balance(4), "10.00");
+}
+
+#[test]
+fn first_copy_that_arrives_after_the_registration_and_a_rewritten_copy_pays_nothing() {
+    let fixture = Fixture::start_cluster(4);
+    register_branch(&fixture);
+    let gateway = Gateway::start(&fixture, 1);
+    for ((_, id), amount) in SPELLINGS.into_iter().zip(1..) {
+        let body = json!({"id": id, "payee": PAYEE_BRANCH, "amount": amount.to_string(), "currency": "EUR"});
+        gateway.post_json("/v1/transfers", &body, 200);
+    }
+    // Before the registration, the branch's BIC named the head office.
+    for result in send_as_release_0_3(&fixture, BankId(2), SPELLINGS.map(|it| it.0)) {
+        assert!(result.status.is_conflict(), "{result:?}");
+    }
+    assert_eq!(fixture.get_balance(2), "1000000.00");
 }

@@ -363,7 +363,7 @@ fn clock_that_is_hours_ahead_does_not_block_a_resumed_bank() {
 }
 
 #[test]
-fn chain_that_the_record_limit_has_failed_names_that_cause() {
+fn closed_time_fails_no_chain() {
     let fixture = Fixture::start_cluster(4);
     let gateway = Gateway::start(&fixture, 1);
     let closed_time = read_wall_clock().saturating_sub(HOUR);
@@ -378,19 +378,23 @@ fn chain_that_the_record_limit_has_failed_names_that_cause() {
     transfers[3]["amount"] = json!("99000000");
     let body = json!({ "transfers": transfers });
     let answer = gateway.post_json("/v1/bulk-transfers", &body, 200);
-    let linked = "linked_transfer_failed";
-    let reasons = [linked, linked, linked, "insufficient_funds"];
+    let reasons = [
+        None,
+        None,
+        Some("linked_transfer_failed"),
+        Some("insufficient_funds"),
+    ];
     for (index, reason) in reasons.into_iter().enumerate() {
-        let report = &answer["transfers"][index];
-        let has_cause = report["message"].as_str().unwrap().contains("record_limit");
-        assert_eq!(report["reason"], reason, "{answer}");
-        assert_eq!(has_cause, index == 1, "{answer}");
+        assert_eq!(
+            answer["transfers"][index]["reason"].as_str(),
+            reason,
+            "{answer}"
+        );
     }
+    assert_eq!(fixture.get_balance(2), "1000002.00");
 }
 
-/// The gateway dates the first transfer again and resends it, after the second has executed.
 #[test]
-#[should_panic(expected = "the bulk call has executed out of order")]
 fn bulk_call_with_a_closed_and_an_open_time_executes_in_order() {
     let fixture = Fixture::start_cluster(4);
     let gateway = Gateway::start(&fixture, 1);

@@ -66,9 +66,7 @@ fn payment_that_gains_or_loses_its_uetr_is_one_and_two_uetrs_are_two() {
     assert_eq!(fixture.get_balance(2), "1000062.00");
 }
 
-/// The ledger records the conflict, and not the guard that has caused it.
 #[test]
-#[should_panic(expected = "the conflict still names a pending transfer")]
 fn conflict_with_a_pending_transfer_follows_its_rejection() {
     let fixture = Fixture::start_cluster(4);
     let payer =

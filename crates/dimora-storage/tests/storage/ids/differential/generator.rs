@@ -130,6 +130,7 @@ impl Generator {
             is_undated: self.draw_chance(10),
             guards: [60, 10]
                 .map(|percent| self.draw_chance(percent).then(|| self.generate_guard())),
+            extra_guards: [None; 2],
             customer_digest: self.draw_chance(10).then(|| self.random.random_range(0..2)),
         };
         if let Some((bank, original)) = earlier
