@@ -5,9 +5,11 @@
 use std::sync::Arc;
 
 use dimora_types::{
-    AccountState, Bank, BankId, Decision, Label, Operation, Outcome, Query, Resolution,
-    SignedRequest, Transfer, TransferKey, TransferRecord, TransferResult, is_bic,
+    AccountState, Bank, BankId, Decision, Label, MAX_TRANSFER_LOOKUP_COUNT, Operation, Outcome,
+    Query, Resolution, SignedRequest, Transfer, TransferKey, TransferRecord, TransferResult,
+    is_bic,
 };
+use futures::future::try_join_all;
 
 use crate::client::{Client, Verified, read_wall_clock};
 use crate::error::ClientError;
@@ -106,6 +108,21 @@ impl Client {
             _ => None,
         })
         .await
+    }
+
+    /// Like [`Self::get_transfer`] for each of `keys`, in concurrent requests of up to 128 keys.
+    pub async fn get_transfers(
+        &self,
+        keys: &[TransferKey],
+    ) -> Result<Vec<Option<TransferRecord>>, ClientError> {
+        let reads = keys.chunks(MAX_TRANSFER_LOOKUP_COUNT).map(|page| {
+            self.read(Query::Transfers(page.to_vec()), |outcome| match outcome {
+                Outcome::Records(records) if records.len() == page.len() => Some(records.clone()),
+                _ => None,
+            })
+        });
+        let answers = try_join_all(Vec::from_iter(reads)).await?;
+        Ok(answers.into_iter().flat_map(|it| it.value).collect())
     }
 
     /// Finds a bank by name, BIC or member id. Only its id and aliases are certain to be current.

@@ -61,7 +61,8 @@ impl Client {
 }
 
 impl StatementReader {
-    pub(crate) fn new(
+    /// Like [`Client::open_statement`], as of the read that has returned `accounts`.
+    pub fn new(
         client: &Client,
         accounts: &Verified<Vec<AccountState>>,
         currency: Currency,

@@ -1,18 +1,19 @@
 //! Finds the entries of transfers by the heights in their records.
 
 use std::collections::{BTreeMap, HashSet};
+use std::iter::once;
 use std::ops::Range;
 
-use dimora_client::{Client, ClientError, StatementReader};
+use dimora_client::{ClientError, StatementReader};
 use dimora_types::{
-    AccountEntry, BankId, Currency, Direction, EntryKind, Height, MAX_PAGE_ENTRY_COUNT, TransferKey,
+    AccountEntry, BankId, Direction, EntryKind, Height, MAX_PAGE_ENTRY_COUNT, TransferKey,
 };
 use futures::future::try_join_all;
 
 const MIN_PAGE_ENTRY_COUNT: usize = 256;
-const MAX_CONCURRENT_PAGE_COUNT: usize = 8;
-/// Each round reads about as many entries of an account as there are reservations to find.
-const MAX_RECENT_ROUND_COUNT: u64 = 8;
+const MAX_CONCURRENT_PAGE_COUNT: usize = 10;
+/// A search for recalls reads at most this many rounds of pages.
+const MAX_RECALL_ROUND_COUNT: u64 = 12;
 
 /// The transfers to find, by the block in which each has an entry.
 pub type EntryTargets = BTreeMap<Height, HashSet<TransferKey>>;
@@ -32,19 +33,26 @@ pub fn get_transfer_key(entry: &AccountEntry, owner: BankId) -> Option<TransferK
 
 /// Returns those entries of `targets` that exist and are not pruned, in any order.
 pub async fn find_entries(
-    client: &Client,
-    currency: Currency,
+    statement: &StatementReader,
+    owner: BankId,
     mut targets: EntryTargets,
 ) -> Result<Vec<AccountEntry>, ClientError> {
-    let statement = client.open_statement(currency).await?;
-    let owner = client.bank()?;
     let target_count: usize = targets.values().map(HashSet::len).sum();
     let page_length = target_count.clamp(MIN_PAGE_ENTRY_COUNT, MAX_PAGE_ENTRY_COUNT) as u64;
     let mut entries = Vec::new();
-    let mut spans = vec![Span {
-        indexes: 0..statement.account().entry_count,
+    // Many targets are mostly the last entries, so the first round reads as many pages as they fill.
+    let entry_count = statement.account().entry_count;
+    let page_count = (target_count as u64).div_ceil(page_length);
+    let page_starts = (1..page_count)
+        .rev()
+        .map(|it| entry_count.saturating_sub(it * page_length));
+    let bounds: Vec<_> = once(0).chain(page_starts).chain([entry_count]).collect();
+    let build_span = |bounds: &[u64]| Span {
+        indexes: bounds[0]..bounds[1],
         heights: 0..Height::MAX,
-    }];
+    };
+    let mut spans: Vec<_> = bounds.windows(2).map(build_span).collect();
+    let mut max_skip_count = 0;
     loop {
         spans.retain(|it| {
             !it.indexes.is_empty() && targets.range(it.heights.clone()).next().is_some()
@@ -54,8 +62,11 @@ pub async fn find_entries(
         }
         // The latest spans come last.
         let round = spans.split_off(spans.len().saturating_sub(MAX_CONCURRENT_PAGE_COUNT));
-        let reads = (round.into_iter()).map(|it| split_span(&statement, it, page_length));
-        for (page, parts) in try_join_all(reads).await? {
+        let reads =
+            (round.into_iter()).map(|it| split_span(statement, it, page_length, max_skip_count));
+        let pages = try_join_all(Vec::from_iter(reads)).await?;
+        max_skip_count = u64::MAX;
+        for (page, parts) in pages {
             spans.extend(parts);
             for entry in page {
                 if let Some(keys) = targets.get_mut(&entry.height)
@@ -77,15 +88,18 @@ struct Span {
     heights: Range<Height>,
 }
 
-/// Returns one page of `span`, and the parts of `span` that remain.
+/// Returns one page of `span`, and the parts of `span` that remain. At most `max_skip_count` entries
+/// of `span` follow the page.
 async fn split_span(
     statement: &StatementReader,
     Span { indexes, heights }: Span,
     page_length: u64,
+    max_skip_count: u64,
 ) -> Result<(Vec<AccountEntry>, Vec<Span>), ClientError> {
     // Most messages concern recent payments, so a page is at most twice as old as the last.
     let later_count = statement.account().entry_count - indexes.end;
-    let end = indexes.end - later_count.min((indexes.end - indexes.start) / 2);
+    let unread_count = (indexes.end - indexes.start).saturating_sub(page_length);
+    let end = indexes.end - later_count.min(unread_count / 2).min(max_skip_count);
     let start = end.saturating_sub(page_length).max(indexes.start);
     let Some(page) = statement.read_unpruned_entries(start..end).await? else {
         // Pruning takes the oldest entries, and may end inside the page.
@@ -119,33 +133,57 @@ async fn find_first_unpruned_index(
     Ok(indexes.end)
 }
 
-/// Returns those incoming reservations of `keys` that are among the last entries of the bank's accounts.
-/// It reads no record, so its round trips do not grow with the number of `keys`.
-pub async fn find_recent_reservations(
-    client: &Client,
-    keys: &HashSet<TransferKey>,
-) -> Result<Vec<AccountEntry>, ClientError> {
-    let (owner, accounts) = (client.bank()?, client.get_accounts().await?.value);
-    let statements =
-        try_join_all(accounts.iter().map(|it| client.open_statement(it.currency))).await?;
-    let page_count = keys.len().div_ceil(MAX_PAGE_ENTRY_COUNT) as u64;
-    let mut entries = Vec::new();
-    for round in 0..MAX_RECENT_ROUND_COUNT {
-        let mut reads = Vec::new();
-        for statement in &statements {
-            let indexes = round * page_count..(round + 1) * page_count;
-            reads.extend(indexes.map(|index| read_page_from_end(statement, index)));
+pub struct RecallSearch {
+    /// The incoming notices about the payments.
+    pub entries: Vec<AccountEntry>,
+    /// The payments whose first entry the search has not reached, so that they may have further notices.
+    pub unreached_keys: HashSet<TransferKey>,
+}
+
+/// Returns the key of the payment that the incoming notice `entry` concerns.
+pub fn get_recalled_key(entry: &AccountEntry) -> Option<TransferKey> {
+    Some(TransferKey {
+        payer: entry.counterparty?,
+        id: entry.extras.return_of?.original_id,
+    })
+}
+
+/// Reads the account backwards, up to the first entry of each of the incoming payments `keys`.
+pub async fn find_recalls(
+    statement: &StatementReader,
+    owner: BankId,
+    keys: HashSet<TransferKey>,
+) -> Result<RecallSearch, ClientError> {
+    let mut search = RecallSearch {
+        entries: Vec::new(),
+        unreached_keys: keys,
+    };
+    let page_count = MAX_CONCURRENT_PAGE_COUNT as u64;
+    for round in 0..MAX_RECALL_ROUND_COUNT {
+        let indexes = round * page_count..(round + 1) * page_count;
+        let pages = try_join_all(indexes.map(|index| read_page_from_end(statement, index))).await?;
+        let has_ended = pages.iter().any(Vec::is_empty);
+        let pages = pages.into_iter().take_while(|page| !page.is_empty());
+        let entries = pages.flat_map(|page| page.into_iter().rev());
+        for entry in entries.filter(|entry| entry.direction == Direction::Credit) {
+            let keys = &mut search.unreached_keys;
+            match (entry.kind, entry.extras.expires_at) {
+                (EntryKind::Notice, _)
+                    if get_recalled_key(&entry).is_some_and(|key| keys.contains(&key)) =>
+                {
+                    search.entries.push(entry);
+                }
+                (EntryKind::Reservation, _) | (EntryKind::Transfer, None) => {
+                    get_transfer_key(&entry, owner).map(|key| keys.remove(&key));
+                }
+                _ => {}
+            }
         }
-        let pages = try_join_all(reads).await?;
-        entries.extend(pages.into_iter().flatten().filter(|entry| {
-            (entry.kind, entry.direction) == (EntryKind::Reservation, Direction::Credit)
-                && get_transfer_key(entry, owner).is_some_and(|key| keys.contains(&key))
-        }));
-        if entries.len() >= keys.len() {
+        if has_ended || search.unreached_keys.is_empty() {
             break;
         }
     }
-    Ok(entries)
+    Ok(search)
 }
 
 /// The last page has the `index` 0. A page that is pruned, or before the first entry, is empty.

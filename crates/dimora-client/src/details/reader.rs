@@ -91,11 +91,15 @@ impl DetailsKeyring {
         if sealed_entries.is_empty() {
             return Ok(vec![None; entries.len()]);
         }
-        let page_length = MAX_PAGE_DETAILS_COUNT.min(self.query_size.get_entry_count() as usize);
-        let pages: Vec<_> = (sealed_entries.chunks(page_length))
-            .map(|page| self.fetch_page(page))
-            .collect();
-        let pages = futures::stream::iter(pages).buffered(MAX_CONCURRENT_PAGE_COUNT);
+        // Each answer changes the length of the pages that have not begun.
+        let pages = futures::stream::unfold(0, |start| {
+            let page_length =
+                MAX_PAGE_DETAILS_COUNT.min(self.query_size.get_entry_count() as usize);
+            let end = sealed_entries.len().min(start + page_length);
+            let page = (start < end).then(|| (self.fetch_page(&sealed_entries[start..end]), end));
+            std::future::ready(page)
+        });
+        let pages = pages.buffered(MAX_CONCURRENT_PAGE_COUNT).boxed();
         let (own_key, fetched) = futures::try_join!(self.set_up_key(), pages.try_concat())?;
         let items: Vec<_> = sealed_entries.into_iter().cloned().zip(fetched).collect();
         let secret = self.get_secret();

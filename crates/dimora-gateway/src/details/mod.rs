@@ -120,6 +120,14 @@ impl CustomerDetails {
         })
     }
 
+    /// Like [`Self::list_identifiers`], for those that a recall states for its payment.
+    pub(crate) fn list_original_identifiers(&self) -> [String; 3] {
+        ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId"].map(|name| {
+            let find_text = || self.0.get(name)?.list_occurrences().first()?.get_text();
+            find_text().unwrap_or_default().to_owned()
+        })
+    }
+
     /// Returns the path of the first element that [`Self::select_valid_elements`] leaves out.
     pub(crate) fn find_invalid_path(&self) -> Option<String> {
         find_invalid_path(&self.0, ROOT_TYPE)

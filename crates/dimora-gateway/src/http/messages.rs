@@ -201,6 +201,13 @@ async fn perform_action(
             ActionResult::Payment(gateway.resolve_transfer(key, decision, permit).await.0)
         }
         Action::ReadStatus(key) => read_status(gateway, key, reads, false).await,
+        Action::ReportStatus(id, record) => {
+            let report = TransferReport::from_record(id, &record);
+            match record.details.amount {
+                Amount::ZERO => ActionResult::Notice(report),
+                _ => ActionResult::Payment(report),
+            }
+        }
         Action::ReadNoticeStatus(key) => read_status(gateway, key, reads, true).await,
     }
 }

@@ -395,6 +395,12 @@ pub enum Problem {
     )]
     UnusableDetailsSecret,
     #[error(
+        "its identifiers cannot be compared, because the payment or its recall is pruned or too far \
+         back in the account; state the payment's amount in OrgnlIntrBkSttlmAmt or OrgnlTxRef, or omit \
+         them, and send the message again"
+    )]
+    UnverifiedIdentifiers,
+    #[error(
         "OrgnlMsgId names an incoming payment, and a forwarded one that was rejected for that MsgId; \
          to ask for the incoming one, name its payer in InstdAgt"
     )]

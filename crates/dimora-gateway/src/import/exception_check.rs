@@ -3,21 +3,21 @@
 //! Invariant: a transaction that describes another payment than it names, or that contradicts itself or
 //! another one, has no effect and gets no payment's status. The others of its message proceed.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::HashMap;
 
 use dimora_client::{Client, ClientError, read_wall_clock};
-use dimora_types::{BankId, Currency, Decision, Height, Money, TransferKey};
+use dimora_types::{BankId, Currency, Decision, Money, TransferKey, TransferRecord};
+use futures::future::OptionFuture;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 
 use super::error::Problem;
 use super::exception_bank::read_own_outcome;
+use super::identifier_check::{IdentifierState, check_identifiers};
 use super::stated_original::{OriginalPayment, report_difference};
 use super::transaction::{Exception, ExceptionAction, ExceptionKind};
 use crate::banks::BankResolver;
 use crate::delivered::{DeliveredPayments, Delivery};
-use crate::entry_search::{EntryTargets, find_entries, find_recent_reservations, get_transfer_key};
 use crate::report::NO_PAYEE;
-use crate::resolved_entry::resolve_entries;
 use crate::time::MAX_CLOCK_LEAD;
 
 /// Each read is a signed request of its own.
@@ -32,8 +32,9 @@ pub struct CheckedException {
     pub problem: Option<Problem>,
     /// That of an earlier copy of the transaction, or else of its original, if either has been read.
     pub currency: Option<Currency>,
-    /// The block that has the original's entry, if its identifiers are yet to be compared.
-    entry_height: Option<Height>,
+    /// That of the original, if it has been read.
+    pub record: Option<TransferRecord>,
+    pub(super) identifier_state: IdentifierState,
 }
 
 impl CheckedException {
@@ -43,11 +44,12 @@ impl CheckedException {
             exception,
             bank,
             currency: None,
-            entry_height: None,
+            record: None,
+            identifier_state: IdentifierState::Compared,
         }
     }
 
-    fn get_original_key(&self, own_bank: BankId) -> TransferKey {
+    pub(super) fn get_original_key(&self, own_bank: BankId) -> TransferKey {
         let is_recall = self.exception.kind == ExceptionKind::Recall;
         TransferKey {
             payer: if is_recall { own_bank } else { self.bank },
@@ -60,26 +62,40 @@ impl CheckedException {
         matches!(&self.exception.action, ExceptionAction::Send(linked) if linked.money.is_none())
     }
 
-    fn find_difference(&self, payment: &OriginalPayment) -> Option<Problem> {
-        let exception = &self.exception;
-        let is_sent = matches!(exception.action, ExceptionAction::Send(_));
-        (exception
-            .stated
-            .check_payment(exception.original_id, payment, is_sent))
-        .err()
+    fn is_sent(&self) -> bool {
+        matches!(self.exception.action, ExceptionAction::Send(_))
     }
 
-    fn check_payment(&mut self, payment: &OriginalPayment) {
+    /// Returns the difference from `payment`, and what remains to be done with the identifiers. If
+    /// `payment` has none, its recall may state any, which a return or an answer may quote.
+    fn compare_payment(&self, payment: &OriginalPayment) -> (Option<Problem>, IdentifierState) {
+        let (stated, id) = (&self.exception.stated, self.exception.original_id);
+        let problem = stated.check_payment(id, payment).err();
+        let without_identifiers = OriginalPayment {
+            money: payment.money,
+            identifiers: None,
+        };
+        match (problem, &payment.identifiers) {
+            (None, None) if stated.has_identifiers() => (None, IdentifierState::Unread),
+            (Some(_), Some(identifiers)) if self.is_sent() && *identifiers == [""; 3] => (
+                stated.check_payment(id, &without_identifiers).err(),
+                IdentifierState::NeedsRecall,
+            ),
+            (problem, _) => (problem, IdentifierState::Compared),
+        }
+    }
+
+    pub(super) fn check_payment(&mut self, payment: &OriginalPayment) {
         self.currency = Some(payment.money.currency);
-        self.problem = self.find_difference(payment);
+        (self.problem, self.identifier_state) = self.compare_payment(payment);
     }
 
-    /// Makes every comparison but that of the identifiers in the original's entry.
-    async fn check_record(
+    /// Makes the comparisons that need no record of the original. Returns true if others remain.
+    async fn check_without_record(
         &mut self,
         client: &Client,
         delivered: &DeliveredPayments,
-    ) -> Result<(), ClientError> {
+    ) -> Result<bool, ClientError> {
         let own_bank = client.bank()?;
         let key = self.get_original_key(own_bank);
         if self.problem.is_none() {
@@ -91,35 +107,35 @@ impl CheckedException {
         if self.problem.is_some()
             || (key.payer != own_bank && self.check_deliveries(client, delivered, key))
         {
-            return Ok(());
+            return Ok(false);
         }
-        let is_sent = matches!(self.exception.action, ExceptionAction::Send(_));
-        let is_recall = is_sent && self.exception.kind == ExceptionKind::Recall;
-        if !(self.exception.stated.describes_payment() || self.needs_currency() || is_recall) {
-            return Ok(());
-        }
-        let Some(record) = client.get_transfer(key).await?.value else {
+        Ok(self.exception.stated.describes_payment() || self.needs_currency() || self.is_recall())
+    }
+
+    fn is_recall(&self) -> bool {
+        self.is_sent() && self.exception.kind == ExceptionKind::Recall
+    }
+
+    /// Makes every comparison but that of the identifiers in the original's entry.
+    fn check_record(&mut self, record: Option<TransferRecord>) {
+        self.record = record;
+        let Some(TransferRecord { details, .. }) = record else {
             // The ledger rejects such a return, and a notice may follow its payment's id window.
-            self.problem = (!is_sent).then_some(Problem::UnknownOriginal);
-            return Ok(());
+            self.problem = (!self.is_sent()).then_some(Problem::UnknownOriginal);
+            return;
         };
-        let details = record.details;
         if details.payee == NO_PAYEE {
-            return Ok(());
+            return;
         }
         let (amount, currency) = (details.amount, details.currency);
         self.check_payment(&OriginalPayment {
             money: Money { amount, currency },
             identifiers: None,
         });
-        if is_recall && details.payee != self.bank {
+        if self.is_recall() && details.payee != self.bank {
             let [stated, actual] = [self.bank, details.payee].map(|id| format!("bank {id}"));
             self.problem = report_difference("Assgne", stated, actual).err();
         }
-        if self.problem.is_none() && self.exception.stated.has_identifiers() {
-            self.entry_height = Some(record.height);
-        }
-        Ok(())
     }
 
     /// Returns true for a status request without an address whose delivered `MsgId` this bank has also
@@ -154,10 +170,10 @@ impl CheckedException {
         let deliveries = delivered.list_deliveries(key, &cluster);
         let may_mean_expired = |delivery: &Delivery| {
             delivery.expires_at.is_some_and(|time| time < window_start)
-                && self.find_difference(&delivery.payment).is_none()
+                && self.compare_payment(&delivery.payment).0.is_none()
         };
         // The ledger itself executes no return or notice that is dated before the window.
-        let is_old_message = !matches!(self.exception.action, ExceptionAction::Send(_))
+        let is_old_message = !self.is_sent()
             && (self.exception.created_by)
                 .is_some_and(|time| time.saturating_add(MAX_CLOCK_LEAD) < window_start);
         if is_old_message || deliveries.iter().any(may_mean_expired) {
@@ -166,23 +182,10 @@ impl CheckedException {
         }
         // No other payment can have taken the id of one that is still in the window.
         let current = deliveries.iter().find(|it| it.reserved_at > window_start);
-        current
-            .inspect(|it| self.check_payment(&it.payment))
-            .is_some()
-    }
-
-    /// A copy that has reached the ledger decides the answer, whatever is known of the original now.
-    async fn adopt_earlier_copy(&mut self, client: &Client) -> Result<(), ClientError> {
-        if let ExceptionAction::Send(linked) = &self.exception.action
-            && (self.problem.is_some() || self.needs_currency())
-            && let Some(copy) =
-                read_own_outcome(client, linked.id.derive_transfer_id(self.bank)).await?
-            && copy.details.payee != NO_PAYEE
-        {
-            self.problem = None;
-            self.currency = Some(copy.details.currency);
-        }
-        Ok(())
+        current.is_some_and(|delivery| {
+            self.check_payment(&delivery.payment);
+            self.problem.is_some() || self.identifier_state == IdentifierState::Compared
+        })
     }
 }
 
@@ -193,102 +196,60 @@ pub async fn check_exceptions(
     items: &mut [&mut CheckedException],
 ) -> Result<(), ClientError> {
     let client = banks.client();
-    load_reservations(banks, delivered, items).await?;
-    let reads = items
-        .iter_mut()
-        .map(|it| it.check_record(client, delivered));
-    run_reads(reads.collect()).await?;
-    check_identifiers(banks, items).await?;
-    let reads = items.iter_mut().map(|it| it.adopt_earlier_copy(client));
-    run_reads(reads.collect()).await?;
-    refuse_opposite_decisions(items, client.bank()?);
-    Ok(())
-}
-
-/// Adds the payments of many decisions to `delivered`. They would expire during a read of each record.
-async fn load_reservations(
-    banks: &BankResolver,
-    delivered: &DeliveredPayments,
-    items: &[&mut CheckedException],
-) -> Result<(), ClientError> {
-    let client = banks.client();
-    let (own_bank, cluster) = (client.bank()?, client.cluster());
-    let keys: HashSet<_> = (items.iter())
-        .filter(|it| matches!(it.exception.action, ExceptionAction::Resolve(_)))
-        .filter(|it| it.exception.stated.describes_payment())
+    let own_bank = client.bank()?;
+    let checks = (items.iter_mut()).map(|it| it.check_without_record(client, delivered));
+    let checks = stream::iter(Vec::from_iter(checks)).buffered(MAX_CONCURRENT_READ_COUNT);
+    let needs_records: Vec<_> = checks.try_collect().await?;
+    let pairs = items.iter_mut().zip(needs_records);
+    let mut unread: Vec<_> = pairs.filter(|it| it.1).map(|it| &mut **it.0).collect();
+    let keys: Vec<_> = unread
+        .iter()
         .map(|it| it.get_original_key(own_bank))
-        .filter(|key| delivered.list_deliveries(*key, &cluster).is_empty())
         .collect();
-    if keys.len() <= MAX_CONCURRENT_READ_COUNT {
-        return Ok(());
+    let has_identifiers = unread
+        .iter()
+        .any(|it| it.exception.stated.has_identifiers());
+    let (records, accounts) = futures::join!(
+        client.get_transfers(&keys),
+        OptionFuture::from(has_identifiers.then(|| client.get_accounts()))
+    );
+    for (item, record) in unread.iter_mut().zip(records?) {
+        item.check_record(record);
     }
-    let mut entries = find_recent_reservations(client, &keys).await?;
-    let window_start = read_wall_clock().saturating_sub(cluster.id_window());
-    entries.retain(|entry| entry.time > window_start);
-    let resolved_entries = resolve_entries(banks, entries, std::convert::identity).await;
-    for resolved in skip_without_secret(resolved_entries)?.unwrap_or_default() {
-        delivered.record_entry(&resolved, &cluster);
+    if let Some(accounts) = accounts {
+        check_identifiers(banks, accounts?, &mut unread).await?;
     }
+    adopt_earlier_copies(client, items).await?;
+    refuse_opposite_decisions(items, own_bank);
     Ok(())
 }
 
-/// Returns `None` if `result` has failed for lack of the details secret.
-fn skip_without_secret<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
-    match result {
-        Err(ClientError::DetailsKeyMissing { .. } | ClientError::DetailsSecretFile { .. }) => {
-            Ok(None)
-        }
-        result => result.map(Some),
-    }
-}
-
-async fn run_reads(
-    reads: Vec<impl Future<Output = Result<(), ClientError>>>,
-) -> Result<(), ClientError> {
-    let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
-    reads.try_collect().await
-}
-
-/// The identifiers are in the encrypted details, which only an entry points to.
-async fn check_identifiers(
-    banks: &BankResolver,
+/// A copy that has reached the ledger decides the answer, whatever is known of the original now.
+async fn adopt_earlier_copies(
+    client: &Client,
     items: &mut [&mut CheckedException],
 ) -> Result<(), ClientError> {
-    let own_bank = banks.client().bank()?;
-    let mut targets = BTreeMap::<Currency, EntryTargets>::new();
-    for item in items.iter() {
-        if let Some((currency, height)) = item.currency.zip(item.entry_height) {
-            let keys = targets.entry(currency).or_default().entry(height);
-            keys.or_default().insert(item.get_original_key(own_bank));
+    let payer = client.bank()?;
+    let (mut keys, mut sent_items) = (Vec::new(), Vec::new());
+    for item in items {
+        if let ExceptionAction::Send(linked) = &item.exception.action
+            && (item.problem.is_some() || item.needs_currency())
+        {
+            let id = linked.id.derive_transfer_id(item.bank);
+            keys.push(TransferKey { payer, id });
+            sent_items.push(item);
         }
     }
-    let mut payments = HashMap::new();
-    let mut unreadable_keys = HashSet::new();
-    for (currency, targets) in targets {
-        let entries = find_entries(banks.client(), currency, targets).await?;
-        let keys: Vec<_> = (entries.iter())
-            .filter_map(|it| get_transfer_key(it, own_bank))
-            .collect();
-        let pairs = resolve_entries(banks, entries, move |resolved| {
-            let key = get_transfer_key(&resolved.entry, own_bank);
-            (key, OriginalPayment::from_entry(&resolved))
-        });
-        match skip_without_secret(pairs.await)? {
-            Some(pairs) => payments.extend(pairs),
-            None => unreadable_keys.extend(keys),
-        }
-    }
-    for item in items.iter_mut().filter(|it| it.entry_height.is_some()) {
-        let key = item.get_original_key(own_bank);
-        // A status request has no effect, so it is answered without the comparison.
-        let has_effect = matches!(
-            item.exception.action,
-            ExceptionAction::Resolve(_) | ExceptionAction::Send(_)
-        );
-        if let Some(payment) = payments.get(&Some(key)) {
-            item.check_payment(payment);
-        } else if has_effect && unreadable_keys.contains(&key) {
-            item.problem = Some(Problem::UnusableDetailsSecret);
+    for (item, copy) in sent_items
+        .into_iter()
+        .zip(client.get_transfers(&keys).await?)
+    {
+        if let Some(copy) = copy
+            && copy.status.as_outcome().is_some()
+            && copy.details.payee != NO_PAYEE
+        {
+            item.problem = None;
+            item.currency = Some(copy.details.currency);
         }
     }
     Ok(())
@@ -298,7 +259,10 @@ async fn check_identifiers(
 fn refuse_opposite_decisions(items: &mut [&mut CheckedException], own_bank: BankId) {
     let get_decision = |item: &CheckedException| match item.exception.action {
         ExceptionAction::Resolve(decision)
-            if matches!(item.problem, None | Some(Problem::UnusableDetailsSecret)) =>
+            if matches!(
+                item.problem,
+                None | Some(Problem::UnusableDetailsSecret | Problem::UnverifiedIdentifiers)
+            ) =>
         {
             Some((
                 item.get_original_key(own_bank),

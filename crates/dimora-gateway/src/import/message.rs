@@ -10,7 +10,7 @@ use std::time::Duration;
 use dimora_client::read_wall_clock;
 use dimora_types::{
     Amount, BankId, Currency, Decision, MAX_REQUEST_TRANSFER_COUNT, RejectReason, Return, Transfer,
-    TransferId, TransferKey,
+    TransferId, TransferKey, TransferRecord, TransferStatus,
 };
 use encoding_rs::{Encoding, UTF_8};
 use futures::{StreamExt as _, TryStreamExt as _};
@@ -61,6 +61,8 @@ pub enum Action {
     Refuse(Option<TransferId>, Rejection),
     Resolve(TransferKey, Decision),
     ReadStatus(TransferKey),
+    /// Gives the status of a payment that has been read for its comparison.
+    ReportStatus(TransferId, Box<TransferRecord>),
     /// Reads the status of a recall or its answer.
     ReadNoticeStatus(TransferKey),
 }
@@ -88,7 +90,9 @@ impl Rejection {
             ) => ("invalid_date", "DT01"),
             Some(Problem::Money(_) | Problem::Number { .. }) => ("invalid_amount", "AM12"),
             Some(Problem::Currency(_)) => ("invalid_amount", "AM03"),
-            Some(Problem::OtherOriginal { .. }) => ("other_original", "NOOR"),
+            Some(Problem::OtherOriginal { .. } | Problem::UnverifiedIdentifiers) => {
+                ("other_original", "NOOR")
+            }
             Some(Problem::UnknownOriginal | Problem::ExpiredOriginal) => ("not_found", "NOOR"),
             Some(Problem::UnusableDetailsSecret) => ("details_secret_unusable", "NARR"),
             _ => (INVALID_TRANSACTION.reason, INVALID_TRANSACTION.iso_reason),
@@ -376,7 +380,10 @@ impl Planner {
         let original_id = exception.original_id;
         if let Some(problem) = checked.problem.take() {
             // The transaction may be valid, so its id must stay unused.
-            let is_retryable = matches!(problem, Problem::UnusableDetailsSecret);
+            let is_retryable = matches!(
+                problem,
+                Problem::UnusableDetailsSecret | Problem::UnverifiedIdentifiers
+            );
             let rejection = Rejection::new(&problem.at(Location::Exception(exception.position)));
             let ExceptionAction::Send(linked) = &exception.action else {
                 return Action::Refuse(exception.stated.uetr.or(Some(original_id)), rejection);
@@ -396,7 +403,14 @@ impl Planner {
             false => Action::ReadStatus,
         };
         let linked = match &exception.action {
-            ExceptionAction::ReadStatus => return read_status(key),
+            ExceptionAction::ReadStatus => {
+                return match checked.record.filter(|_| !exception.kind.is_notice()) {
+                    Some(record) if record.status != TransferStatus::Pending => {
+                        Action::ReportStatus(key.id, record.into())
+                    }
+                    _ => read_status(key),
+                };
+            }
             ExceptionAction::ReadLinkedStatus(id) => {
                 return read_status(TransferKey {
                     payer: self.own_bank,

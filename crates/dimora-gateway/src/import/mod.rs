@@ -12,6 +12,7 @@ mod error;
 mod exception_bank;
 mod exception_check;
 mod id_variants;
+mod identifier_check;
 pub(crate) mod instruction;
 mod message;
 mod new_ids;

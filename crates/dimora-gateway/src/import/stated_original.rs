@@ -69,7 +69,11 @@ impl StatedOriginal {
 
     /// Returns true if [`Self::check_payment`] can fail.
     pub fn describes_payment(&self) -> bool {
-        self.has_identifiers() || !self.amounts.is_empty() || self.control_sum.is_some()
+        self.has_identifiers() || self.has_amount()
+    }
+
+    pub fn has_amount(&self) -> bool {
+        !self.amounts.is_empty() || self.control_sum.is_some()
     }
 
     /// Makes the comparisons that need no read.
@@ -90,14 +94,8 @@ impl StatedOriginal {
         }
     }
 
-    /// `id` is that of `payment`. If that has no identifiers, its recall may state any. So they are
-    /// compared only if the message cannot be such a recall or its answer, as `may_quote_recall` says.
-    pub fn check_payment(
-        &self,
-        id: TransferId,
-        payment: &OriginalPayment,
-        may_quote_recall: bool,
-    ) -> Result<(), Problem> {
+    /// Compares the amounts, and the identifiers if `payment` has them. `id` is that of `payment`.
+    pub fn check_payment(&self, id: TransferId, payment: &OriginalPayment) -> Result<(), Problem> {
         let money = payment.money;
         if let Some((path, text, _)) = self.amounts.iter().find(|it| it.2 != Some(money)) {
             return report_difference(path, text, money);
@@ -108,9 +106,16 @@ impl StatedOriginal {
         {
             return report_difference("OrgnlCtrlSum", sum, money);
         }
-        let identifiers =
-            (payment.identifiers.iter()).filter(|it| !may_quote_recall || **it != [""; 3]);
-        let pairs = self.identifiers.iter().zip(identifiers.flatten());
+        (payment.identifiers.iter()).try_for_each(|it| self.check_identifiers(id, it))
+    }
+
+    /// `identifiers` are those of the payment `id`, or those that its recall states.
+    pub fn check_identifiers(
+        &self,
+        id: TransferId,
+        identifiers: &[String; 3],
+    ) -> Result<(), Problem> {
+        let pairs = self.identifiers.iter().zip(identifiers);
         for (name, (stated, actual)) in IDENTIFIER_NAMES.into_iter().zip(pairs) {
             // A payment from CSV or JSON has a text id in place of identifiers.
             let is_match = stated.is_empty()

@@ -154,7 +154,10 @@ fn original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned() 
     send_payment(&fixture);
     assert_eq!(payer.send_transaction(&request), "ACSC");
     let original = original + &build_agent("InstdAgt", PAYER);
+    // Without the amount, nothing shows that the identifier and the UETR name one payment.
     let message = build_return("R1", &original, "1");
+    assert_eq!(payee.send_transaction(&message), "PDNG NOOR");
+    let message = build_return("R1", &(original + &quote_amount("EUR", "10")), "1");
     assert_eq!(payee.send_transaction(&message), "ACSC");
 }
 
@@ -230,7 +233,6 @@ fn gateway_without_the_details_secret_executes_nothing_that_it_cannot_compare() 
 }
 
 #[test]
-#[should_panic(expected = "a return that names two payments has settled")]
 fn return_with_the_end_to_end_id_of_another_payment_is_refused() {
     let fixture = Fixture::start_cluster(4);
     let [payer, payee] = start_gateways(&fixture);
@@ -247,6 +249,40 @@ fn return_with_the_end_to_end_id_of_another_payment_is_refused() {
         "a return that names two payments has settled"
     );
     assert_eq!(status, "RJCT NOOR");
+
+    // Only a recall of this payment counts, however many pages follow it, and only for what it states.
+    assert_eq!(
+        payer.send_transaction(&build_recall(&format!(
+            "<OrgnlEndToEndId>E2</OrgnlEndToEndId>{}",
+            format_uetr(2)
+        ))),
+        "ACTC"
+    );
+    let recall = build_recall(&format!(
+        "<OrgnlEndToEndId>E3</OrgnlEndToEndId>{}",
+        format_uetr(1)
+    ));
+    assert_eq!(payer.send_transaction(&recall), "ACTC");
+    for start in [100, 6100] {
+        let transfers = (start..start + 6000).map(
+            |it| json!({"id": format_id(it), "payee": "bank-2", "amount": "1", "currency": "EUR"}),
+        );
+        let body = json!({"transfers": Vec::from_iter(transfers)});
+        payer.post_json("/v1/bulk-transfers", &body, 200);
+    }
+    assert_eq!(
+        payee.send_transaction(&build_answer("S1", &original)),
+        "RJCT NOOR"
+    );
+    assert_eq!(
+        payee.send_transaction(&build_return("R2", &original, "10")),
+        "RJCT NOOR"
+    );
+    let quotation = original.replace(">E2<", ">E3<");
+    assert_eq!(
+        payee.send_transaction(&build_return("R3", &quotation, "10")),
+        "ACSC"
+    );
 }
 
 #[test]
@@ -335,8 +371,9 @@ fn nothing_that_an_answer_quotes_from_the_payer_makes_it_fail() {
     payee.expect_refusal(&build_return("R2", &original, "1"), "InstdAgt");
 }
 
-#[test]
-fn payment_that_reuses_an_id_never_confirms_the_expired_one() {
+/// Bank 1 uses one id for a payment that expires, and after the id window for one that settles. Returns the
+/// gateway of bank 2 that has delivered the first, another one, and the group that quotes that delivery.
+fn reuse_expired_id() -> (Fixture, [Gateway; 2], String) {
     let fixture = start_cluster_with_short_id_window();
     let payer =
         Gateway::start_with_options(&fixture, "--key banks/bank-1.key --instant-timeout 10s");
@@ -356,7 +393,16 @@ fn payment_that_reuses_an_id_never_confirms_the_expired_one() {
         payer.send_request("GET", &path, &[], "").status() == 404
     });
     send("0.01", false, 200);
-    let group = build_original_group(&delivered);
+    (
+        fixture,
+        [payee, other_payee],
+        build_original_group(&delivered),
+    )
+}
+
+#[test]
+fn payment_that_reuses_an_id_never_confirms_the_expired_one() {
+    let (_fixture, [payee, other_payee], group) = reuse_expired_id();
     for (gateway, original) in [
         (&payee, group.clone()),
         (&other_payee, group + &quote_amount("EUR", "900")),
@@ -368,6 +414,18 @@ fn payment_that_reuses_an_id_never_confirms_the_expired_one() {
             assert_eq!(gateway.send_transaction(&message), "PDNG NOOR");
         }
     }
+}
+
+/// The decision has the bytes of one on the second payment.
+#[test]
+#[should_panic(expected = "a decision on the expired payment has the status of the later one")]
+fn decision_with_only_a_reused_message_id_confirms_nothing_at_another_gateway() {
+    let (_fixture, [_, other_payee], group) = reuse_expired_id();
+    assert_ne!(
+        other_payee.send_transaction(&build_decision(&group, "ACCP", "")),
+        "ACSC",
+        "a decision on the expired payment has the status of the later one"
+    );
 }
 
 #[test]
