@@ -9,10 +9,10 @@
 | option | result |
 |---|---|
 | always write the branch's guards, and read the head office's before sending | A node can hold the first copy back until after the read. |
-| four slots for guards | It changes the wire format and the path of every transfer, for a rare case. |
 | probe a guard with a transfer that cannot settle | It leaves a record under an id, and shows in reports. |
 | write the head office's guards, and only check the branch's | It was built first. A program of 0.3.0 then paid a copy again: [bugs/released-repeat-to-branch.md](bugs/released-repeat-to-branch.md). |
-| **write both where they fit** | A payment with one guard writes it under both keys. One with two writes the branch's, after an ordered read of the head office's, `Query::Guards`. That leaves the race of the first option, for a rewritten id whose first copy is in flight while the branch registers. |
+| write both where they fit | It was built second. A payment with two guards wrote the branch's, after a read of the head office's. That left the race of the first option. |
+| **four slots for guards** | It extends the wire format by a flag. A transfer without checks is encoded as before. |
 
 A transaction with a UETR writes the guard of its identifiers too, with one value for all UETRs. A value for each UETR would make two equal payments with different UETRs a conflict.
 

@@ -1,7 +1,10 @@
-# A conflict says `pending` for good (open)
+# A conflict said `pending` for good
 
 - **Found by:** a model that tested the clients on running processes.
 - **Symptom:** An instant pacs.008 without a UETR is resent under a new `MsgId`, and gets `similar_id` with `first_status` `pending`. That stays after the first transfer has been rejected. It errs towards not paying.
 - **Cause:** The conflict's record keeps the guard's status of that moment.
-- **Fix:** Only the message changed, to "was pending". The gateway cannot tell a released guard from an expired one, so the record must name its guard, which needs a ledger rule.
-- **Test:** `conflict_with_a_pending_transfer_follows_its_rejection` in `dimora`, which is expected to fail.
+- **Fix:** From rule version 5 on, the record names its guard in place of a fingerprint, which it never needs, and a released guard keeps its rejection. A repeat or a read gives the record and its marker the guard's outcome. The conflict itself never executes.
+- **Dropped:** Recording no outcome while the guard is pending: a replay would then pay after the rejection. Asking the guards of the repeat: a read by id has none. Following the guard for as long as the record lasts: a settled guard can end, and a later transfer can write it and fail, which would read as "neither has moved money".
+- **Left:** A conflict that nobody asks about within an id window of its last `pending` keeps that status, as does one from rule version 4.
+- **Cost:** One comparison per transfer, and one record when the status changes.
+- **Tests:** `conflict_with_a_pending_transfer_follows_its_rejection` in `dimora`; `a_pending_conflict_takes_the_outcome_of_its_guard_and_never_pays`, `a_conflict_that_outlasts_a_settled_guard_never_reads_as_rejected` and the model's properties in `dimora-ledger`.

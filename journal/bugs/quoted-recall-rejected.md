@@ -8,7 +8,7 @@
 
 **Fix.** Neither compares them in a recall, an answer or a return. The amount is still compared, and a decision or a status request must still state none.
 
-**Cost.** A return can now name two payments: `return-names-two-payments.md`.
+**Cost.** A return could then name two payments: `return-names-two-payments.md`.
 
 **Dropped.** Refusing the recall. Hubs fill that element, and 0.3.0 has delivered such recalls.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [repeat-to-registered-branch.md](repeat-to-registered-branch.md) wrote only the head office's guards, and 0.3.0 reads only the branch's.
 
-**Fix.** Every payment to a branch writes the guards that 0.3.0 would. It writes the head office's too if a slot is free, and otherwise reads them first.
+**Fix.** Every payment to a branch writes the guards that 0.3.0 would. It writes the head office's too.
 
-**Cost.** A copy with two guards can pass that read while a node holds back its first copy from before the registration. 0.3.0 pays in that case too.
+**Cost.** With two slots for guards, this opened the race of [copy-in-flight-during-registration.md](copy-in-flight-during-registration.md).
 
 **Tests.** `release_0_3_finds_the_guards_of_a_payment_to_a_branch`.

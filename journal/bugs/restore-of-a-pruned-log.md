@@ -22,4 +22,10 @@ It lacks up to 63 entries per account from its oldest blocks, and refuses them. 
 then served a forged time from a backup with one flipped bit, so it was undone. More checks cannot prove the oldest balance, or that a transfer settled.
 A proof needs each account's running hash at the first block, which only the pruning could compute. That is a new file in every directory and backup, and was not built.
 
+**Design, not built.** A link of the running hash never spans two blocks, so a hash at any block boundary proves the entries after it, whoever supplies it.
+Before it deletes a segment, the pruner would hash the pruned entries of each account's boundary chunk, and store the entry count and the hash in one file:
+48 bytes per account. `check_chunk` would start there for a chunk that has unreadable entries, and the import would mark those as missing. Backups, bases and
+`ChunkProver` would carry the file. A pruning then reads up to 63 entries per account. A log that is already pruned gains nothing until its boundary has
+left that chunk, which for a quiet account is never, so it needs one start from a checkpoint's hashes.
+
 **Tests.** `known_issues::a_restore_of_a_pruned_log_keeps_the_entries_of_its_oldest_blocks` is expected to fail. `restore::a_forged_entry_beside_pruned_ones_is_never_served` catches the attempt.

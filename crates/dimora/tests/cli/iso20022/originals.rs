@@ -421,9 +421,9 @@ fn payment_that_reuses_an_id_never_confirms_the_expired_one() {
 #[should_panic(expected = "a decision on the expired payment has the status of the later one")]
 fn decision_with_only_a_reused_message_id_confirms_nothing_at_another_gateway() {
     let (_fixture, [_, other_payee], group) = reuse_expired_id();
-    assert_ne!(
-        other_payee.send_transaction(&build_decision(&group, "ACCP", "")),
-        "ACSC",
+    let status = other_payee.send_transaction(&build_decision(&group, "ACCP", ""));
+    assert!(
+        !status.starts_with("ACSC"),
         "a decision on the expired payment has the status of the later one"
     );
 }
