@@ -28,6 +28,11 @@ pub fn verify_signatures(checks: impl Iterator<Item = SignatureCheck>) -> bool {
     verify_with_backend(checks, has_ifma())
 }
 
+/// Returns the number of signatures beyond which the cost of each falls little. Such a round takes about 8 ms.
+pub fn get_full_round_size() -> usize {
+    if has_ifma() { 4096 } else { 1024 }
+}
+
 /// Without these features the library's portable code is slower than [`BatchVerifier`].
 #[cfg(target_arch = "x86_64")]
 fn has_ifma() -> bool {

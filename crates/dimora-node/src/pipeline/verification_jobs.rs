@@ -5,7 +5,8 @@
 //! bounds each lane's queue by its byte budget, and the pending table bounds the admissions.
 //!
 //! A signature costs less in a larger round. So one thread takes all jobs for as long as it keeps up,
-//! its rounds grow with the load, and further threads join only for a backlog.
+//! its rounds grow with the load, and further threads join only for a backlog. A thread that would be
+//! over half busy lengthens the interval between its rounds (journal/verification-rounds.md).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,8 +21,11 @@ pub const SHARE_SIGNATURE_COUNT: usize = 256;
 /// A round of this size has amortized its wake-up and its fixed arithmetic, so it waits half the interval.
 const MEDIUM_ROUND_SIGNATURE_COUNT: usize = 128;
 
-/// The cost per signature falls little beyond this size, so a round this large starts at once.
-const FULL_ROUND_SIGNATURE_COUNT: usize = 1024;
+/// The interval after a round is this multiple of its duration, up to `MAX_BUSY_INTERVAL`.
+const BUSY_INTERVAL_FACTOR: u32 = 2;
+
+/// With the round that follows, it stays well within the 50 ms that bound the admissions' backlog.
+const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(12);
 
 /// After a round has run for this long, a further thread starts for one share of signatures.
 const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(8);
@@ -38,17 +42,28 @@ pub struct Jobs {
     signature_count: usize,
     /// The least time between the starts of two small rounds.
     round_interval: Duration,
+    /// The least time between the starts of two medium rounds, from the duration of the last round.
+    busy_interval: Duration,
+    /// The cost per signature falls little beyond this size, so a round this large starts at once.
+    full_signature_count: usize,
     last_round_at: Instant,
     running_round_count: usize,
 }
 
 impl Jobs {
-    pub fn new(lane_count: usize, round_interval: Duration, now: Instant) -> Self {
+    pub fn new(
+        lane_count: usize,
+        round_interval: Duration,
+        full_signature_count: usize,
+        now: Instant,
+    ) -> Self {
         Self {
             lanes: vec![VecDeque::new(); lane_count],
             submissions: VecDeque::new(),
             signature_count: 0,
             round_interval,
+            busy_interval: Duration::ZERO,
+            full_signature_count,
             last_round_at: now,
             running_round_count: 0,
         }
@@ -67,16 +82,16 @@ impl Jobs {
 
     /// Returns when an idle thread should start a round, unless the jobs can wait for a running one.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let delay = if self.signature_count >= FULL_ROUND_SIGNATURE_COUNT {
+        let delay = if self.signature_count >= self.full_signature_count {
             Duration::ZERO
         } else if self.signature_count >= MEDIUM_ROUND_SIGNATURE_COUNT
             && self.running_round_count == 0
         {
-            self.round_interval / 2
+            self.busy_interval.max(self.round_interval / 2)
         } else if self.signature_count > 0 && self.running_round_count == 0 {
             self.round_interval
         } else if self.signature_count >= SHARE_SIGNATURE_COUNT {
-            MAX_BACKLOG_DELAY
+            self.busy_interval.max(MAX_BACKLOG_DELAY)
         } else {
             return None;
         };
@@ -99,14 +114,15 @@ impl Jobs {
         self.last_round_at = now;
         self.running_round_count += 1;
         let mut round = Round::default();
-        let remaining_count = (self.signature_count).saturating_sub(FULL_ROUND_SIGNATURE_COUNT);
+        let remaining_count = (self.signature_count).saturating_sub(self.full_signature_count);
         while self.signature_count > remaining_count {
             self.take_shares(&mut round);
         }
         round
     }
 
-    pub fn finish_round(&mut self) {
+    pub fn finish_round(&mut self, duration: Duration) {
+        self.busy_interval = (duration * BUSY_INTERVAL_FACTOR).min(MAX_BUSY_INTERVAL);
         self.running_round_count -= 1;
     }
 
@@ -146,7 +162,14 @@ pub(super) mod tests {
     const INTERVAL: Duration = Duration::from_millis(3);
 
     pub fn create_batch(lane: u8, request_count: usize) -> Arc<SignedBatch> {
-        let cluster = TestCluster::new(4, 1);
+        create_cluster_batch(&TestCluster::new(4, 1), lane, request_count)
+    }
+
+    pub fn create_cluster_batch(
+        cluster: &TestCluster,
+        lane: u8,
+        request_count: usize,
+    ) -> Arc<SignedBatch> {
         let operation = Operation::Query {
             nonce: [0; 16],
             query: Query::Accounts,
@@ -166,7 +189,7 @@ pub(super) mod tests {
     #[test]
     fn backlog_of_one_lane_delays_no_other_and_fills_the_rest_of_a_round() {
         let now = Instant::now();
-        let mut jobs = Jobs::new(4, INTERVAL, now);
+        let mut jobs = Jobs::new(4, INTERVAL, 1024, now);
         let flood = create_batch(0, 100);
         (0..100).for_each(|_| jobs.push_batch(flood.clone()));
         jobs.push_batch(create_batch(3, 100));
@@ -179,19 +202,19 @@ pub(super) mod tests {
     #[test]
     fn small_round_waits_only_for_the_interval_since_the_last_one() {
         let start = Instant::now();
-        let mut jobs = Jobs::new(4, INTERVAL, start);
+        let mut jobs = Jobs::new(4, INTERVAL, 1024, start);
         assert_eq!(jobs.get_deadline(), None);
         jobs.push_batch(create_batch(0, 0));
         assert_eq!(jobs.get_deadline(), Some(start + INTERVAL));
         assert_eq!(jobs.start_round(start + INTERVAL).batches.len(), 1);
-        jobs.finish_round();
+        jobs.finish_round(Duration::ZERO);
         assert_eq!(jobs.get_deadline(), None);
     }
 
     #[test]
     fn medium_round_halves_the_interval() {
         let start = Instant::now();
-        let mut jobs = Jobs::new(4, INTERVAL, start);
+        let mut jobs = Jobs::new(4, INTERVAL, 1024, start);
         let deadlines = [127, 1].map(|request_count| {
             jobs.push_batch(create_batch(1, request_count));
             jobs.get_deadline()
@@ -203,9 +226,24 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn long_round_lengthens_the_next_interval_unless_the_round_is_small_or_full() {
+        let start = Instant::now();
+        for (duration_ms, expected_ms) in [(1, [3, 2, 0]), (4, [3, 8, 0]), (500, [3, 12, 0])] {
+            let mut jobs = Jobs::new(4, INTERVAL, 1024, start);
+            jobs.start_round(start);
+            jobs.finish_round(Duration::from_millis(duration_ms));
+            let delays_ms = [127, 1, 896].map(|request_count| {
+                jobs.push_batch(create_batch(1, request_count));
+                (jobs.get_deadline().unwrap() - start).as_millis()
+            });
+            assert_eq!(delays_ms, expected_ms, "after {duration_ms} ms");
+        }
+    }
+
+    #[test]
     fn further_thread_starts_for_a_late_share_or_a_full_round() {
         let start = Instant::now();
-        let mut jobs = Jobs::new(4, INTERVAL, start);
+        let mut jobs = Jobs::new(4, INTERVAL, 1024, start);
         jobs.push_batch(create_batch(0, 1));
         jobs.start_round(start);
         let deadlines = [255, 1, 767, 1].map(|request_count| {

@@ -10,6 +10,7 @@ use dimora_service::{Limit, Submission};
 use dimora_types::SignedBatch;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::simd_verifier::get_full_round_size;
 use super::verification_jobs::{Jobs, Round};
 
 pub struct VerificationQueue {
@@ -29,7 +30,12 @@ struct State {
 impl VerificationQueue {
     pub fn new(lane_count: usize, round_interval: Duration, admission_delay_ms: Limit) -> Self {
         let state = State {
-            jobs: Jobs::new(lane_count, round_interval, Instant::now()),
+            jobs: Jobs::new(
+                lane_count,
+                round_interval,
+                get_full_round_size(),
+                Instant::now(),
+            ),
             idle_threads: Vec::new(),
             wake_at: None,
             is_closed: false,
@@ -93,7 +99,7 @@ impl VerificationQueue {
                 .set_usage(delay.as_millis() as usize);
             state.wake_top_thread();
             MutexGuard::unlocked(&mut state, || verify(round));
-            state.jobs.finish_round();
+            state.jobs.finish_round(now.elapsed());
             state.idle_threads.push(signal.clone());
         }
     }
@@ -160,7 +166,7 @@ mod tests {
         let (queue, rounds) = start_pool(move || {
             barrier.wait();
         });
-        let batch = create_batch(0, 1024);
+        let batch = create_batch(0, get_full_round_size());
         queue.push_jobs(|jobs| (0..THREAD_COUNT).for_each(|_| jobs.push_batch(batch.clone())));
         for _ in 0..THREAD_COUNT {
             rounds.recv_timeout(TEST_TIMEOUT).unwrap();

@@ -1,7 +1,7 @@
 //! The threads that check the banks' signatures.
 //!
-//! All jobs of a round share one batch verification. If it fails, each batch and each group of
-//! submissions is checked alone, and then each submission of a failed group. A bank that caused the
+//! All jobs of a round share one batch verification. If it fails, each lane and each group of
+//! submissions is checked alone, and then each member of a failed lane or group. A bank that caused the
 //! failure is kept out of shared verifications for a while. A hostile lane can cause more,
 //! and its owner's links are charged for each invalid batch.
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use dimora_consensus::Input;
 use dimora_service::Submission;
-use dimora_types::{Digest, Refusal, SignedRequest};
+use dimora_types::{Digest, Refusal, SignedBatch, SignedRequest};
 
 use super::CoreEvent;
 use super::simd_verifier::{SignatureCheck, verify_signatures};
@@ -74,13 +74,28 @@ fn verify_round(context: &Context, shards: &Shards, round: Round) {
     if !submissions.is_empty() {
         context.send_to_core(CoreEvent::Submissions(submissions));
     }
-    for batch in round.batches {
-        let is_valid = is_round_valid || batch.verify_requests(era_id);
+    for (batch, is_valid) in verify_batches(era_id, round.batches, is_round_valid) {
         context.send_input(Input::BatchVerified { batch, is_valid });
     }
     if signature_count >= SHARE_SIGNATURE_COUNT {
         context.wake_core();
     }
+}
+
+/// Returns each batch with its validity. `is_round_valid` is the result of a check that has covered all.
+fn verify_batches(
+    era_id: &Digest,
+    mut batches: Vec<Arc<SignedBatch>>,
+    is_round_valid: bool,
+) -> Vec<(Arc<SignedBatch>, bool)> {
+    batches.sort_by_key(|batch| batch.lane());
+    let mut verdicts = Vec::with_capacity(batches.len());
+    for lane in batches.chunk_by(|left, right| left.lane() == right.lane()) {
+        let requests = lane.iter().flat_map(|batch| batch.requests());
+        let is_lane_valid = is_round_valid || verify_together(era_id, requests);
+        verdicts.extend((lane.iter()).map(|batch| is_lane_valid || batch.verify_requests(era_id)));
+    }
+    batches.into_iter().zip(verdicts).collect()
 }
 
 /// `is_round_valid` is the result of a check that has covered all but the suspect submissions.
@@ -121,7 +136,26 @@ mod tests {
     use dimora_ledger::testing::TestCluster;
     use dimora_types::{BankId, Operation, Query, Submitter};
 
+    use super::super::verification_jobs::tests::{create_batch, create_cluster_batch};
     use super::*;
+
+    #[test]
+    fn failed_round_finds_exactly_the_invalid_batches_in_the_order_of_each_lane() {
+        let forge_batch = |lane, count| create_cluster_batch(&TestCluster::new(4, 2), lane, count);
+        let batches = vec![
+            create_batch(2, 10),
+            forge_batch(1, 11),
+            create_batch(1, 12),
+            create_batch(2, 13),
+            forge_batch(0, 14),
+        ];
+        let verdicts = verify_batches(TestCluster::new(4, 1).file.era_id(), batches, false);
+        let verdicts: Vec<_> = (verdicts.iter())
+            .map(|(batch, is_valid)| (batch.requests().len(), *is_valid))
+            .collect();
+        let expected = [(14, false), (11, false), (12, true), (10, true), (13, true)];
+        assert_eq!(verdicts, expected);
+    }
 
     #[test]
     fn exactly_the_invalid_submissions_are_taken_and_the_others_keep_their_order() {
