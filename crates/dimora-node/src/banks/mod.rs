@@ -31,6 +31,7 @@ use dimora_types::{PublicKey, Submitter};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use receipts::ReceiptDispatcher;
 pub use shards::Shards;
@@ -120,28 +121,33 @@ impl BankService {
         let assignment = member.placement.assign_thread(shard_index);
         let service = self.clone();
         self.shards.runtimes[assignment.thread_index].spawn(async move {
-            let _guards = (assignment, permit);
+            let _assignment = assignment;
             service
-                .serve_connection(incoming, address, owner, member)
+                .serve_connection(incoming, address, owner, member, permit)
                 .await;
         });
     }
 
     async fn serve_connection(
-        &self,
+        self: Arc<Self>,
         incoming: Incoming,
         address: IpAddr,
         owner: Option<Submitter>,
         member: Arc<Member>,
+        permit: OwnedSemaphorePermit,
     ) {
         let holder = Some(incoming.key).filter(|key| self.context.is_registered(key));
         let close_signal = CancellationToken::new();
         let slot = (member.connections).insert_from(holder.is_none().then_some(address));
         let _lease = self.connections.acquire(holder, 1, &close_signal);
         let buffers = BufferAccount::new(self.buffers.clone(), holder, close_signal.clone());
-        let session =
-            close_signal.run_until_cancelled(session::run(self, member, incoming, buffers));
-        if let Some(Some(Err(error))) = slot.run_until_evicted(session).await
+        // The session has its own task, so that its wake-ups do not poll the two signals.
+        let session = AbortOnDropHandle::new(tokio::spawn(async move {
+            let _permit = permit;
+            session::run(&self, member, incoming, buffers).await
+        }));
+        let session = close_signal.run_until_cancelled(session);
+        if let Some(Some(Ok(Err(error)))) = slot.run_until_evicted(session).await
             && error.is_notable()
         {
             let client = owner.map_or("anonymous".to_owned(), |owner| owner.to_string());

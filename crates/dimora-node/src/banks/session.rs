@@ -16,6 +16,7 @@ use dimora_types::{
 };
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::BankService;
 use super::buffers::{BufferAccount, ChargedReader};
@@ -126,7 +127,7 @@ pub async fn run(
         ..
     } = incoming.admit(max_frame_bytes).await?;
     let mut reader = ChargedReader::new(reader, buffers.clone());
-    let (outbox, mut responses) = Outbox::create(service.outbox_limit.clone(), version);
+    let outbox = Outbox::new(service.outbox_limit.clone(), version);
     let connection = service.create_connection_id();
     let _registration = service
         .shards
@@ -135,7 +136,7 @@ pub async fn run(
         service.queries.clone(),
         key,
         version,
-        outbox,
+        outbox.clone(),
         buffers.clone(),
     );
     let mut session = Session {
@@ -159,6 +160,8 @@ pub async fn run(
         updates: service.context.updates.subscribe(),
         update_sequence: None,
     };
+    let signal_updates = signal_updates(session.updates.clone(), outbox.clone());
+    let _update_task = AbortOnDropHandle::new(tokio::spawn(signal_updates));
     // A new connection inherits the member's debt, so reconnecting does not reset the limit.
     let mut resume_at = session.charge_bytes(0);
     let idle_timeout = rand::random_range(IDLE_TIMEOUT);
@@ -168,10 +171,7 @@ pub async fn run(
         tokio::select! {
             // Nothing is read while responses wait, which is what bounds the outbox.
             biased;
-            Ok(()) = session.updates.changed(), if session.update_sequence.is_some() => {
-                session.send_updates().await?;
-            }
-            Some(response) = responses.recv() => session.queue_paced_response(response).await,
+            () = outbox.wait_for_work() => {}
             first_message = session.turn.monitor_read(read_message(&mut reader, resume_at)) => {
                 byte_count = session.handle_messages(first_message, &mut reader).await?;
                 let refusal_bytes = std::mem::take(&mut session.refusal_bytes);
@@ -179,19 +179,19 @@ pub async fn run(
             }
             () = &mut idle_timer => return Err(SessionError::Idle(idle_timeout)),
         }
-        while session.writer.queued_bytes() < TARGET_WRITE_BYTES
-            && let Ok(response) = responses.try_recv()
-        {
-            session.queue_paced_response(response).await;
-        }
-        session.flush().await?;
-        if responses.is_empty() {
-            session.buffers.release_answers();
-        }
+        session.write_responses(&outbox).await?;
         idle_timer
             .as_mut()
             .reset(tokio::time::Instant::now() + idle_timeout);
         session.turn.charge_bytes(byte_count).await;
+    }
+}
+
+/// Wakes the session after each update. As a part of the session's task, this would touch the list of all
+/// sessions' waiters at every wake-up.
+async fn signal_updates(mut updates: watch::Receiver<KnownUpdates>, outbox: Outbox) {
+    while updates.changed().await.is_ok() {
+        outbox.wake_session();
     }
 }
 
@@ -388,6 +388,25 @@ impl Session<'_> {
         let queued_bytes = self.writer.queued_bytes();
         self.queue_response(response);
         self.writer.queued_bytes() - queued_bytes
+    }
+
+    /// Writes the new updates, the queued responses, and as many messages of `outbox` as fit the write.
+    async fn write_responses(&mut self, outbox: &Outbox) -> Result<(), SessionError> {
+        if self.updates.has_changed().unwrap_or(false) {
+            self.send_updates().await?;
+        }
+        let mut has_taken_message = false;
+        while self.writer.queued_bytes() < TARGET_WRITE_BYTES
+            && let Some(response) = outbox.pop()
+        {
+            has_taken_message = true;
+            self.queue_paced_response(response).await;
+        }
+        self.flush().await?;
+        if has_taken_message && outbox.is_empty() {
+            self.buffers.release_answers();
+        }
+        Ok(())
     }
 
     /// Writes the updates that the client lacks.
