@@ -1,8 +1,8 @@
 //! The least time between two writes of submissions to one connection.
 //!
 //! A write costs the client and the node more processor time than everything else that they do for a
-//! request except its signature. So while receipts take much longer than they can, which shows that
-//! processor time may be short, more submissions share one.
+//! request except its signature. So submissions wait for each other for a small fraction of the least
+//! latency, and for longer while receipts take much longer than that, which shows that processor time may be short.
 
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ const EXCESS_LATENCY_DIVISOR: u32 = 6;
 
 /// A write of this many messages costs little per message, so a busy bank waits for no more.
 const FULL_WRITE_MESSAGE_COUNT: u32 = 64;
+
+/// Without congestion, the interval is this fraction of the least latency, and ends with this many messages.
+const MIN_LATENCY_DIVISOR: u32 = 24;
+const CALM_WRITE_MESSAGE_COUNT: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct WriteInterval {
@@ -42,9 +46,12 @@ impl WriteInterval {
     /// by `elapsed`.
     pub fn compute_interval(&self, message_count: usize, elapsed: Duration) -> Duration {
         let message_count = u32::try_from(message_count).unwrap_or(u32::MAX).max(1);
-        let fill_time = elapsed * FULL_WRITE_MESSAGE_COUNT / message_count;
-        let congestion_delay = self.excess_latency / EXCESS_LATENCY_DIVISOR;
-        (congestion_delay.min(fill_time)).clamp(MIN_INTERVAL, MAX_INTERVAL)
+        let compute_fill_time = |full_count| elapsed * full_count / message_count;
+        let calm_delay = (self.min_latency.unwrap_or_default() / MIN_LATENCY_DIVISOR)
+            .min(compute_fill_time(CALM_WRITE_MESSAGE_COUNT));
+        let congestion_delay = (self.excess_latency / EXCESS_LATENCY_DIVISOR)
+            .min(compute_fill_time(FULL_WRITE_MESSAGE_COUNT));
+        (calm_delay.max(congestion_delay)).clamp(MIN_INTERVAL, MAX_INTERVAL)
     }
 }
 
@@ -53,16 +60,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn interval_grows_only_with_the_latency_beyond_the_usual_one() {
+    fn interval_follows_the_least_latency_and_the_latency_beyond_the_usual_one() {
         let mut interval = WriteInterval::default();
         for (latency_ms, expected_ms) in [
-            (375, 1),
+            (0, 1),
+            (375, 10),
             (900, 16),
-            (200, 1),
-            (300, 1),
-            (348, 8),
+            (200, 8),
+            (300, 8),
+            (372, 12),
             (900, 16),
-            (210, 1),
+            (210, 8),
+            (20, 1),
         ] {
             interval.record_latency(Duration::from_millis(latency_ms));
             let actual = interval.compute_interval(1, Duration::from_millis(1));
@@ -79,5 +88,15 @@ mod tests {
         let intervals_ms =
             [8, 128, 10_000].map(|it| interval.compute_interval(it, elapsed).as_millis());
         assert_eq!(intervals_ms, [16, 4, 1]);
+    }
+
+    #[test]
+    fn busy_connection_without_congestion_waits_for_a_smaller_write() {
+        let mut interval = WriteInterval::default();
+        interval.record_latency(Duration::from_millis(240));
+        let elapsed = Duration::from_millis(8);
+        let intervals_ms =
+            [8, 32, 128].map(|it| interval.compute_interval(it, elapsed).as_millis());
+        assert_eq!(intervals_ms, [10, 4, 1]);
     }
 }
