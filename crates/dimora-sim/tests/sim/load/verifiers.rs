@@ -261,17 +261,20 @@ impl Behavior for PauseChecks {
 
 const HEAVY_LANE_OWNER: NodeId = NodeId(1);
 
-type CheckCounts = [(NodeId, Arc<AtomicUsize>); 3];
+type CheckCounts = Vec<(NodeId, Arc<AtomicUsize>)>;
 
-/// Starts 30,000 requests/s in one lane of 4 nodes. Returns the other nodes' counts of checks.
-fn start_heavy_lane() -> Result<(Simulation, CheckCounts), Violation> {
-    let mut config = SimulationConfig::new(1, 4).with_interval(from_ms(10));
+/// Starts 30,000 requests/s in one lane. Returns the other nodes' counts of checks.
+fn start_heavy_lane(node_count: usize) -> Result<(Simulation, CheckCounts), Violation> {
+    let mut config = SimulationConfig::new(1, node_count).with_interval(from_ms(10));
     config.topology.node_regions.fill(0);
     let mut simulation = Simulation::new(config);
     simulation.check_progress(from_s(5))?;
     simulation.mark_faulty(HEAVY_LANE_OWNER);
     add_behavior(&simulation, HEAVY_LANE_OWNER, FillLane(600));
-    let counts = [0, 2, 3].map(|index| (NodeId(index), count_checks(&simulation, NodeId(index))));
+    let peers = (simulation.committee().nodes()).filter(|node| *node != HEAVY_LANE_OWNER);
+    let counts = peers
+        .map(|node| (node, count_checks(&simulation, node)))
+        .collect();
     Ok((simulation, counts))
 }
 
@@ -292,7 +295,7 @@ fn list_verifiers(
 
 #[test]
 fn pause_of_the_verifiers_at_the_start_of_a_heavy_load_leaves_no_substitute() -> TestResult {
-    let (mut simulation, counts) = start_heavy_lane()?;
+    let (mut simulation, counts) = start_heavy_lane(4)?;
     for (node, _) in &counts {
         let pause = PauseChecks {
             duration: from_ms(250),
@@ -309,8 +312,26 @@ fn pause_of_the_verifiers_at_the_start_of_a_heavy_load_leaves_no_substitute() ->
 }
 
 #[test]
+fn substitute_on_a_heavy_lane_leaves_soon_after_a_short_lag() -> TestResult {
+    let (mut simulation, counts) = start_heavy_lane(7)?;
+    simulation.run_for(from_ms(1500))?;
+    let verifiers = list_verifiers(&mut simulation, &counts)?;
+    assert_eq!(verifiers.len(), 2);
+    let pause = PauseChecks {
+        duration: from_ms(100),
+        ends_at: None,
+        results: Vec::new(),
+    };
+    add_behavior(&simulation, verifiers[0], pause);
+    assert_eq!(list_verifiers(&mut simulation, &counts)?.len(), 3);
+    simulation.run_for(from_ms(300))?;
+    assert_eq!(list_verifiers(&mut simulation, &counts)?, verifiers);
+    Ok(())
+}
+
+#[test]
 fn hostile_verifier_of_a_heavy_lane_delays_it_only_once() -> TestResult {
-    let (mut simulation, counts) = start_heavy_lane()?;
+    let (mut simulation, counts) = start_heavy_lane(4)?;
     simulation.run_for(from_ms(1500))?;
     let verifiers = list_verifiers(&mut simulation, &counts)?;
     assert_eq!(verifiers.len(), 1);
