@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::batch_banks::BatchBanks;
 use crate::batch_verifier::BatchVerifier;
-use crate::hash::{Digest, Hasher, Link, Tip};
+use crate::encoding::{DecodeError, decode};
+use crate::hash::{Digest, HashMany, Hasher, Link, Tip};
 use crate::ids::{Height, NodeId, Timestamp};
 use crate::operation::Submitter;
 use crate::request::SignedRequest;
@@ -16,6 +17,9 @@ use crate::signed::{Signable, Signed};
 
 /// The limit on the encoded requests of one batch. The largest request fits.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// SHA-256 is faster on one input for this many requests than on each of their fields.
+const HASHED_ENTRY_COUNT: usize = 16;
 
 /// A batch, signed by its lane's owner. The signature serves only to relay it before it is
 /// certified. Afterwards its digest identifies it, and the signature need not be valid.
@@ -81,6 +85,17 @@ impl Batch {
         }
     }
 
+    fn read_with<R: io::Read>(
+        reader: &mut R,
+        read_list: impl FnOnce(&mut R) -> io::Result<RequestList>,
+    ) -> io::Result<Self> {
+        let (lane, parent, timestamp) = BorshDeserialize::deserialize_reader(reader)?;
+        let batch = Self::from_list(lane, parent, timestamp, read_list(reader)?);
+        // The requests are still in this thread's cache.
+        batch.banks();
+        Ok(batch)
+    }
+
     pub fn lane(&self) -> NodeId {
         self.lane
     }
@@ -124,13 +139,9 @@ impl Batch {
     /// Decoding a batch computes this, so that the core's thread need not.
     pub fn banks(&self) -> &BatchBanks {
         self.banks.get_or_init(|| {
-            let mut submitters = Vec::with_capacity(self.requests().len());
-            let mut payees = Vec::with_capacity(self.requests().len() + self.transfer_count);
-            for request in self.requests() {
-                submitters.extend(request.submitter().as_bank());
-                payees.extend(request.banks());
-            }
-            BatchBanks::new(submitters.into_iter(), payees.into_iter())
+            let requests = self.requests().iter();
+            let submitters = requests.clone().filter_map(|it| it.submitter().as_bank());
+            BatchBanks::new(submitters, requests.flat_map(SignedRequest::list_payees))
         })
     }
 
@@ -140,11 +151,14 @@ impl Batch {
             hasher.add(&self.lane).add(&self.timestamp);
             // A request's digest does not cover its signature, but the validity of a batch must
             // be a function of the batch's digest.
-            for request in self.requests() {
-                hasher
-                    .add(&request.digest())
-                    .add(&request.public_key())
-                    .add(&request.signature());
+            let mut entries = [[0; 128]; HASHED_ENTRY_COUNT];
+            for requests in self.requests().chunks(HASHED_ENTRY_COUNT) {
+                for (entry, request) in entries.iter_mut().zip(requests) {
+                    entry[..32].copy_from_slice(&request.digest().0);
+                    entry[32..64].copy_from_slice(&request.public_key().0);
+                    entry[64..].copy_from_slice(&request.signature().0);
+                }
+                hasher.add_bytes(entries[..requests.len()].as_flattened());
             }
             Link {
                 parent: self.parent,
@@ -178,6 +192,13 @@ impl Signable for Batch {
 }
 
 impl SignedBatch {
+    /// Equals [`decode`], and is faster if `hash_many` hashes several inputs at once.
+    pub fn decode_with(mut bytes: &[u8], hash_many: HashMany) -> Result<Self, DecodeError> {
+        let signer = NodeId::deserialize_reader(&mut bytes)?;
+        let batch = Batch::read_with(&mut bytes, |it| RequestList::decode_with(it, hash_many))?;
+        Ok(Self::from_parts(signer, batch, decode(bytes)?))
+    }
+
     pub fn tip(&self) -> Tip {
         Tip {
             height: self.height(),
@@ -188,10 +209,6 @@ impl SignedBatch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (lane, parent, timestamp, requests) = BorshDeserialize::deserialize_reader(reader)?;
-        let batch = Self::from_list(lane, parent, timestamp, requests);
-        // The requests are still in this thread's cache.
-        batch.banks();
-        Ok(batch)
+        Self::read_with(reader, RequestList::deserialize_reader)
     }
 }

@@ -37,10 +37,17 @@ impl BatchBanks {
 }
 
 fn collect_distinct(banks: impl Iterator<Item = BankId>) -> Vec<BankId> {
-    let mut banks: Vec<_> = banks.collect();
-    banks.sort_unstable();
-    banks.dedup();
-    banks
+    // Most of a large batch's banks are repeats, which a direct-mapped cache keeps out of the sort.
+    let mut recent_banks = [None; 256];
+    let mut distinct = Vec::with_capacity(64);
+    banks.for_each(|bank| {
+        if recent_banks[usize::from(bank.0 as u8)].replace(bank) != Some(bank) {
+            distinct.push(bank);
+        }
+    });
+    distinct.sort_unstable();
+    distinct.dedup();
+    distinct
 }
 
 #[cfg(test)]
@@ -50,10 +57,10 @@ mod tests {
     #[test]
     fn bank_that_submits_and_is_paid_is_listed_once_as_a_submitter() {
         let banks = BatchBanks::new(
-            [9, 4, 9].map(BankId).into_iter(),
+            [9, 4, 265, 9].map(BankId).into_iter(),
             [7, 4, 1, 7].map(BankId).into_iter(),
         );
-        assert_eq!(banks.ids(), [4, 9, 1, 7].map(BankId));
-        assert_eq!(banks.submitter_count(), 2);
+        assert_eq!(banks.ids(), [4, 9, 265, 1, 7].map(BankId));
+        assert_eq!(banks.submitter_count(), 3);
     }
 }

@@ -16,10 +16,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 
 use crate::encoding::{DecodeError, read_shared_bytes};
+use crate::hash::HashMany;
 use crate::keys::Signature;
 use crate::limits::{MAX_BATCH_REQUEST_COUNT, MAX_PEER_MESSAGE_BYTES};
 use crate::request::SignedRequest;
-use crate::request_row::{RequestRow, SIGNATURE_BYTES, Sender};
+use crate::request_row::{RequestRow, SIGNATURE_BYTES, Sender, hash_rows};
 use crate::varint::{build_decode_error, push_varints, read_varint};
 
 /// The size of a short request with one transfer, from which the number of rows is estimated.
@@ -101,7 +102,7 @@ impl RequestList {
             }
             encoder.push_request(*parts);
         }
-        Ok(Self::parse(encoder.buffer.into(), requests.len())?)
+        Ok(Self::parse(encoder.buffer.into(), requests.len(), None)?)
     }
 
     fn from_rows(buffer: Arc<[u8]>, rows: Vec<RequestRow>) -> Self {
@@ -110,14 +111,23 @@ impl RequestList {
         Self { buffer, requests }
     }
 
-    fn parse(buffer: Arc<[u8]>, max_count: usize) -> io::Result<Self> {
+    /// Decodes a list from the start of `reader`, with one copy of its bytes.
+    pub(crate) fn decode_with(reader: &mut &[u8], hash_many: HashMany) -> io::Result<Self> {
+        let length = read_list_length(reader)?;
+        let bytes = reader
+            .split_off(..length)
+            .ok_or(io::ErrorKind::UnexpectedEof)?;
+        Self::parse(bytes.into(), MAX_BATCH_REQUEST_COUNT, Some(hash_many))
+    }
+
+    fn parse(buffer: Arc<[u8]>, max_count: usize, hash_many: Option<HashMany>) -> io::Result<Self> {
         let capacity = buffer.len().div_ceil(SHORT_REQUEST_BYTES).min(max_count);
-        let mut requests = Vec::with_capacity(capacity);
+        let mut rows = Vec::with_capacity(capacity);
         let mut senders = Vec::with_capacity(capacity);
         let mut distinct_senders = HashSet::with_capacity(capacity);
         let mut reader = &buffer[..];
         while !reader.is_empty() {
-            if requests.len() == max_count {
+            if rows.len() == max_count {
                 let message = format!("a batch has over {max_count} requests");
                 return Err(build_decode_error(message));
             }
@@ -141,14 +151,11 @@ impl RequestList {
                 .split_off(..content_length.saturating_add(SIGNATURE_BYTES))
                 .ok_or(io::ErrorKind::UnexpectedEof)?;
             let content_range = content_offset..content_offset + content_length;
-            let row = RequestRow::parse(&buffer, sender, content_range)?;
-            requests.push(SignedRequest::from_row(buffer.clone(), row));
+            rows.push(RequestRow::parse(&buffer, sender, content_range)?);
         }
         drop(distinct_senders);
-        if requests.len() < capacity / 2 {
-            requests.shrink_to_fit();
-        }
-        Ok(Self { buffer, requests })
+        hash_rows(&mut rows, &buffer, hash_many);
+        Ok(Self::from_rows(buffer, rows))
     }
 
     pub fn as_slice(&self) -> &[SignedRequest] {
@@ -164,14 +171,23 @@ impl BorshSerialize for RequestList {
 
 impl BorshDeserialize for RequestList {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let length = u32::deserialize_reader(reader)? as usize;
-        if length > MAX_PEER_MESSAGE_BYTES {
-            let message =
-                format!("a batch has {length} bytes, and the limit is {MAX_PEER_MESSAGE_BYTES}");
-            return Err(build_decode_error(message));
-        }
-        Self::parse(read_shared_bytes(reader, length)?, MAX_BATCH_REQUEST_COUNT)
+        let length = read_list_length(reader)?;
+        Self::parse(
+            read_shared_bytes(reader, length)?,
+            MAX_BATCH_REQUEST_COUNT,
+            None,
+        )
     }
+}
+
+fn read_list_length(reader: &mut impl io::Read) -> io::Result<usize> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_PEER_MESSAGE_BYTES {
+        let message =
+            format!("a batch has {length} bytes, and the limit is {MAX_PEER_MESSAGE_BYTES}");
+        return Err(build_decode_error(message));
+    }
+    Ok(length)
 }
 
 impl fmt::Debug for RequestList {

@@ -7,14 +7,16 @@
 use std::io;
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::hash::{Digest, hash_short_input};
+use crate::hash::{Digest, HashMany, hash_short_input, hash_values};
 use crate::keys::PublicKey;
 use crate::operation::{Submitter, TAG_CALL_NONCE, TAG_NONCE};
 use crate::request::{MAX_REQUEST_BYTES, RequestNonce};
 use crate::request_items::{ItemCounts, validate_operation};
 use crate::varint::build_decode_error;
+
+const REQUEST_DOMAIN: &str = "dimora/request/1";
 
 pub(crate) const SIGNATURE_BYTES: usize = 64;
 pub(crate) const MAX_BODY_BYTES: usize = MAX_REQUEST_BYTES - SIGNATURE_BYTES - 3;
@@ -60,10 +62,12 @@ impl RequestRow {
     /// Validates a body whose sender and content are adjacent.
     pub fn parse_body(body: &[u8]) -> io::Result<Self> {
         let sender = Sender::parse(body, 0)?;
-        Self::parse(body, sender, sender.length..body.len())
+        let mut row = Self::parse(body, sender, sender.length..body.len())?;
+        row.digest = row.compute_digest(body);
+        Ok(row)
     }
 
-    /// Validates and hashes the body that `sender` and `content_range` locate in `buffer`.
+    /// Validates the body that `sender` and `content_range` locate in `buffer`. The caller sets the digest.
     pub fn parse(buffer: &[u8], sender: Sender, content_range: Range<usize>) -> io::Result<Self> {
         check_body_length(sender.length + content_range.len())?;
         let content = &buffer[content_range.clone()];
@@ -73,7 +77,7 @@ impl RequestRow {
         }
         Ok(Self {
             counts: validate_operation(operation)?,
-            digest: hash_short_input("dimora/request/1", &[&buffer[sender.get_range()], content]),
+            digest: Digest::default(),
             submitter: sender.submitter,
             sender_offset: sender.offset as u32,
             content_offset: content_range.start as u32,
@@ -81,6 +85,14 @@ impl RequestRow {
             sender_length: sender.length as u8,
             nonce_length: (content.len() - operation.len()) as u8,
         })
+    }
+
+    fn compute_digest(&self, buffer: &[u8]) -> Digest {
+        hash_short_input(REQUEST_DOMAIN, &self.get_body(buffer).0)
+    }
+
+    fn get_body<'a>(&self, buffer: &'a [u8]) -> Body<'a> {
+        Body([self.get_sender_range(), self.get_content_range()].map(|range| &buffer[range]))
     }
 
     /// Returns the row for a copy of the request's parts at these offsets.
@@ -107,6 +119,34 @@ impl RequestRow {
     #[inline]
     pub fn get_body_length(&self) -> usize {
         usize::from(self.sender_length) + self.content_length as usize
+    }
+}
+
+/// A sender and a content, which are encoded without their lengths.
+struct Body<'a>([&'a [u8]; 2]);
+
+impl BorshSerialize for Body<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.iter().try_for_each(|part| writer.write_all(part))
+    }
+}
+
+/// Sets the digests of `rows`, which were parsed from `buffer`. `hash_many` gets the short bodies, with
+/// those of equal length next to each other.
+pub(crate) fn hash_rows(rows: &mut [RequestRow], buffer: &[u8], hash_many: Option<HashMany>) {
+    let mut short_rows = Vec::with_capacity(hash_many.map_or(0, |_| rows.len()));
+    for (index, row) in rows.iter_mut().enumerate() {
+        match (hash_many, u8::try_from(row.get_body_length())) {
+            (Some(_), Ok(length)) => short_rows.push((length, index as u32)),
+            _ => row.digest = row.compute_digest(buffer),
+        }
+    }
+    let Some(hash_many) = hash_many else { return };
+    short_rows.sort_unstable_by_key(|(length, _)| *length);
+    let indexes = short_rows.iter().map(|(_, index)| *index as usize);
+    let bodies = indexes.clone().map(|index| rows[index].get_body(buffer));
+    for (index, digest) in indexes.zip(hash_values(REQUEST_DOMAIN, bodies, hash_many)) {
+        rows[index].digest = digest;
     }
 }
 

@@ -9,7 +9,9 @@ use dimora_consensus::Input;
 use dimora_transport::{
     Channel, FrameReader, FrameWriter, Incoming, START_FRAME, StripedReader, TransportError,
 };
-use dimora_types::{MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, decode};
+use dimora_types::{
+    DecodeError, MAX_PEER_MESSAGE_BYTES, NodeId, NodeSpec, PeerMessage, SignedBatch, decode,
+};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
@@ -176,7 +178,7 @@ impl InboundLink {
                 .inc_by(frame.len() as u64);
             let _window_permit = self.budget.reserve_window(frame.len()).await;
             if !frame.is_empty() {
-                let message = decode(frame).map_err(TransportError::from)?;
+                let message = decode_message(frame).map_err(TransportError::from)?;
                 self.context
                     .repair_inbox
                     .offer_message(self.peer, &message, frame.len());
@@ -198,10 +200,89 @@ impl InboundLink {
     }
 }
 
+/// Equals [`decode`], and hashes the requests of a batch with SIMD.
+fn decode_message(frame: &[u8]) -> Result<PeerMessage, DecodeError> {
+    const BATCH_TAG: u8 = 0;
+    match frame {
+        [BATCH_TAG, batch @ ..] => Ok(PeerMessage::Batch(
+            SignedBatch::decode_with(batch, hash_many)?.into(),
+        )),
+        _ => decode(frame),
+    }
+}
+
+fn hash_many(inputs: &[&[u8]]) -> Vec<dimora_types::Digest> {
+    use commonware_cryptography::{Hasher as _, Sha256};
+    let digests = Sha256::hash_many(inputs, &commonware_parallel::Sequential);
+    digests
+        .into_iter()
+        .map(|digest| dimora_types::Digest(digest.0))
+        .collect()
+}
+
 async fn write_keep_alives(mut writer: FrameWriter) -> Result<Infallible, LinkError> {
     loop {
         sleep(KEEP_ALIVE_INTERVAL).await;
         writer.queue_frame(&[]);
         writer.flush().await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dimora_ledger::testing::{TestCluster, derive_test_key};
+    use dimora_types::{
+        BankId, Batch, Decision, Operation, Resolution, Signed, Submitter, Timestamp, Tip,
+        TransferId, TransferKey, encode,
+    };
+
+    use super::*;
+
+    /// Its requests have several lengths, of which some fill the SIMD lanes and one is too long for them.
+    fn encode_batch(request_count: u32) -> Vec<u8> {
+        let cluster = TestCluster::new(4, 1);
+        let sign_request = |index: u32| {
+            let resolution = Resolution {
+                key: TransferKey {
+                    payer: BankId(index),
+                    id: TransferId([7; 16]),
+                },
+                created_at: Timestamp(5),
+                decision: Decision::Accept,
+            };
+            let item_count = [1, 2, 1, 3, 1, 2, 30][index as usize % 7];
+            let operation = Operation::Resolve(vec![resolution; item_count]);
+            cluster.sign_request(Submitter::Bank(BankId(index % 3 + 1)), &operation)
+        };
+        let requests = (0..request_count).map(sign_request).collect();
+        let batch = Batch::new(NodeId(1), Tip::GENESIS, Timestamp(5), requests);
+        let key = derive_test_key(Submitter::Node(NodeId(1)));
+        let batch = Signed::sign(batch, NodeId(1), &key, cluster.file.era_id());
+        encode(&PeerMessage::Batch(batch.into()))
+    }
+
+    fn assert_same_decoding(frame: &[u8]) {
+        let [actual, expected] = [decode_message(frame), decode(frame)].map(|it| match it {
+            Ok(PeerMessage::Batch(batch)) => Some((batch.requests().to_vec(), batch)),
+            _ => None,
+        });
+        assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn batch_is_decoded_as_by_the_general_decoder() {
+        for request_count in [0, 1, 17, 400] {
+            let frame = encode_batch(request_count);
+            assert!(decode_message(&frame).is_ok());
+            assert_same_decoding(&frame);
+            assert_same_decoding(&[&frame[..], &[0]].concat());
+        }
+        let frame = encode_batch(3);
+        for index in 0..frame.len() {
+            assert_same_decoding(&frame[..index]);
+            let mut altered = frame.clone();
+            altered[index] ^= 0x81;
+            assert_same_decoding(&altered);
+        }
     }
 }
