@@ -4,10 +4,15 @@
 //! count. The bank sends more than the nodes take if its demand still reaches new maximums some time after
 //! its backlog began. That never happens to a caller with a fixed number of concurrent requests.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// New maximums do not count for this long after a backlog has begun, or a stall has ended.
 const GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+/// After a stall of at least the lower bound, the windows of the nodes and the client take time to open. So
+/// nothing counts as an overload for as long as the stall has lasted, up to the upper bound.
+const RECOVERY_PERIOD: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 
 /// For how long a new maximum counts.
 const GROWTH_LIFETIME: Duration = Duration::from_secs(1);
@@ -22,11 +27,17 @@ pub(crate) struct BacklogTrend {
     growing_until: Duration,
     /// The last sign that the cluster has not stalled.
     progress_at: Duration,
+    recovering_until: Duration,
 }
 
 impl BacklogTrend {
     pub fn is_growing(&self, now: Duration) -> bool {
         now < self.growing_until
+    }
+
+    /// Returns true if a long stall has just ended.
+    pub fn is_recovering(&self, now: Duration) -> bool {
+        now < self.recovering_until
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
@@ -43,22 +54,28 @@ impl BacklogTrend {
             self.max_demand = self.demand;
         } else if self.demand > self.max_demand {
             self.max_demand = self.demand;
-            if self.grace_ends_at <= Some(now) && !self.is_stalled(now) {
+            if self.grace_ends_at <= Some(now) && !self.is_stalled(now) && !self.is_recovering(now)
+            {
                 self.growing_until = now + GROWTH_LIFETIME;
             }
         }
     }
 
-    pub fn record_receipt(&mut self, now: Duration) {
+    /// `wait` is the time since the request's submission.
+    pub fn record_receipt(&mut self, wait: Duration, now: Duration) {
         self.demand -= 1;
         if self.is_stalled(now) && !self.is_growing(now) {
             self.grace_ends_at = self.grace_ends_at.map(|_| now + GRACE_PERIOD);
         }
-        self.progress_at = now;
+        self.record_progress(wait, now);
     }
 
-    /// A bank with a small share gets few receipts. But a correct node refuses it only while it serves others.
-    pub fn record_refusals_of_weak_quorum(&mut self, now: Duration) {
+    /// Notes that the cluster serves some bank, while this one has had a request pending for `wait`.
+    pub fn record_progress(&mut self, wait: Duration, now: Duration) {
+        let stall = wait.min(now - self.progress_at);
+        if stall >= RECOVERY_PERIOD.start {
+            self.recovering_until = now + stall.min(RECOVERY_PERIOD.end);
+        }
         self.progress_at = now;
     }
 }

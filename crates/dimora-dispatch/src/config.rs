@@ -18,7 +18,8 @@ pub struct DispatchConfig {
     pub probe_interval: Option<Duration>,
     pub max_pending_count: usize,
     /// The bank uses one more entry node for each such rate of requests. The default is 200 Mbit/s for
-    /// a node with 12 peers, or about 11,000 requests/s of one transfer each.
+    /// a node with 12 peers, or about 11,000 requests/s of one transfer each. A node also gets the time to
+    /// relay a large request at this rate.
     pub entry_node_bytes_per_s: NonZeroUsize,
 }
 

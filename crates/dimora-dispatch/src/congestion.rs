@@ -3,7 +3,8 @@
 //!
 //! While requests are overdue, the client pings its nodes. A node is congested if its pong says so or comes
 //! late. Once f+2 are, a copy would be slow too, and resends wait for the recent latency. So f hostile nodes
-//! and one slow correct node cannot postpone a resend.
+//! and one slow correct node cannot postpone a resend. The pings go on while a request is overdue, and a prompt
+//! pong ends the node's report, so the memory of a stall gives a censor no time.
 
 use std::time::Duration;
 
@@ -12,18 +13,19 @@ use dimora_types::NodeId;
 use crate::dispatcher::Dispatcher;
 use crate::health::ConnectionState;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long a pong shows congestion. The resend delay falls earlier, with the latency.
 const CONGESTION_LIFETIME: Duration = Duration::from_secs(10);
-/// A node is asked again this long before its report expires.
-const RENEWAL_MARGIN: Duration = Duration::from_secs(2);
 
 /// The greatest resend delay, as a multiple of the configured one.
 const MAX_DELAY_FACTOR: u32 = 6;
 
 impl Dispatcher {
     fn count_congested_nodes(&self, now: Duration) -> usize {
-        let is_congested = |node: &&NodeId| now < self.router.health(**node).congested_until;
+        // A report counts only while the client can ask again.
+        let is_congested = |node: &&NodeId| {
+            let health = self.router.health(**node);
+            health.connection == ConnectionState::Open && now < health.congested_until
+        };
         self.router.ranking().iter().filter(is_congested).count()
     }
 
@@ -34,8 +36,7 @@ impl Dispatcher {
     }
 
     pub(crate) fn check_congestion(&mut self, now: Duration) {
-        let is_suspected = self.count_congested_nodes(now) >= self.router.weak_quorum;
-        if self.resent.is_empty() && (!is_suspected || self.pending.is_empty()) {
+        if self.resent.is_empty() && self.get_longest_wait(now) < self.config.resend_delay {
             return;
         }
         for node in self.router.ranking().to_vec() {
@@ -43,8 +44,7 @@ impl Dispatcher {
             if health.connection == ConnectionState::Open
                 && !health.is_unavailable(now)
                 && !health.pings.is_check_outstanding
-                && now + RENEWAL_MARGIN >= health.congested_until
-                && now >= health.checked_at + CHECK_INTERVAL
+                && now >= health.checked_at + self.config.resend_delay
             {
                 health.checked_at = now;
                 health.pings.is_check_outstanding = true;
@@ -59,10 +59,16 @@ impl Dispatcher {
 
     pub(crate) fn record_congestion(&mut self, node: NodeId, is_reported: bool, now: Duration) {
         let health = self.router.health_mut(node);
-        let is_late = std::mem::take(&mut health.pings.is_check_outstanding)
-            && now > health.checked_at + self.config.resend_delay / 2;
-        if is_reported || is_late {
+        let is_check = std::mem::take(&mut health.pings.is_check_outstanding);
+        let is_prompt = now <= health.checked_at + self.config.resend_delay / 2;
+        if is_reported || (is_check && !is_prompt) {
             health.congested_until = now + CONGESTION_LIFETIME;
+        } else if is_check {
+            health.congested_until = now;
+        }
+        if is_check && is_prompt {
+            let checked_at = health.checked_at;
+            self.suspect_unresponsive_nodes(checked_at);
         }
     }
 

@@ -146,7 +146,8 @@ impl Dispatcher {
         let later = handshake_deadline.map_or(later, |deadline| deadline.max(soon).min(later));
         match self.pending.first_key_value() {
             Some((_, oldest)) => {
-                let allowance = self.first_resend_delay.min(self.config.timeout);
+                let allowance = (self.first_resend_delay.min(self.config.resend_delay))
+                    .min(self.config.timeout);
                 Some((oldest.submitted_at + allowance).min(later).max(soon))
             }
             None => self.router.has_connections().then_some(later),
@@ -216,6 +217,14 @@ impl Dispatcher {
     /// Returns the number of pending requests without a holder.
     pub(crate) fn count_waiting_requests(&self) -> usize {
         self.parked.len() + self.count_limited_requests()
+    }
+
+    /// Returns the age of the oldest pending request, or zero without one.
+    pub(crate) fn get_longest_wait(&self, now: Duration) -> Duration {
+        let oldest = self.pending.first_key_value();
+        oldest.map_or(Duration::ZERO, |(_, it)| {
+            now.saturating_sub(it.submitted_at)
+        })
     }
 
     pub(crate) fn allocate_sequence(&mut self) -> u64 {

@@ -81,6 +81,9 @@ impl Dispatcher {
         for holder in &pending.holders {
             let lead = carrier.sent_at.saturating_sub(holder.sent_at);
             if lead >= allowance {
+                if pending.request.encoded_len() > LARGE_REQUEST_BYTES {
+                    self.upload_queue.overtaken_at = Some(now);
+                }
                 // The carrier is the one node that is known to serve this bank.
                 self.router.promote(lane);
                 self.avoid_node(

@@ -49,6 +49,9 @@ pub(crate) struct NodeHealth {
     /// Set once the node has proved its key in the current attempt to connect.
     pub is_key_proved: bool,
     pub is_ping_outstanding: bool,
+    /// The time of the first ping that another node has answered while this one sent nothing. See `silence.rs`.
+    pub suspected_at: Option<Duration>,
+    pub is_silent: bool,
     pub pings: Pings,
     pub send_window: SendWindow,
     /// Set while the node holds a barrier that it will return once it can order requests again.
@@ -91,6 +94,8 @@ impl NodeHealth {
             is_first_handshake: true,
             is_key_proved: false,
             is_ping_outstanding: false,
+            suspected_at: None,
+            is_silent: false,
             pings: Pings::default(),
             send_window: SendWindow::default(),
             is_awaiting_availability: false,
@@ -120,8 +125,21 @@ impl NodeHealth {
 
     pub fn has_capacity(&self, now: Duration) -> bool {
         !self.is_blocked(now)
+            && !self.is_silent
             && (self.outstanding_count < self.window
                 || (self.get_failure(now).is_none() && now >= self.overloaded_until))
+    }
+
+    /// Returns true if the node can take a request that needs its send window, given room in that. A full
+    /// request window admits one such request at a time, whose barrier lifts it unless the node refuses again.
+    pub fn has_capacity_for_small_request(&self, now: Duration) -> bool {
+        self.has_capacity(now) || (!self.is_blocked(now) && self.send_window.is_drained())
+    }
+
+    /// Returns the offset of a barrier that the caller must send now, if one is due.
+    pub fn poll_barrier(&mut self, now: Duration) -> Option<u64> {
+        let is_limited = now < self.overloaded_until && self.outstanding_count >= self.window;
+        self.send_window.poll_barrier(is_limited, now)
     }
 
     /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
@@ -158,9 +176,9 @@ impl NodeHealth {
 
     /// Returns true if the node refuses or queues the bank's requests, or an earlier refusal limits them.
     pub fn is_limiting(&self, now: Duration) -> bool {
-        self.is_overloaded(now)
-            || self.send_window.is_queueing(now)
-            || (now < self.overloaded_until && self.outstanding_count >= self.window)
+        let is_limited = now < self.overloaded_until && self.outstanding_count >= self.window;
+        !self.is_silent
+            && (self.is_overloaded(now) || self.send_window.is_queueing(now) || is_limited)
     }
 
     pub fn reports_no_quorum(&self, now: Duration) -> bool {
@@ -211,7 +229,13 @@ impl NodeHealth {
 
     pub fn record_message(&mut self, now: Duration) {
         self.silent_since = now;
+        self.forget_silence();
+    }
+
+    pub fn forget_silence(&mut self) {
         self.is_ping_outstanding = false;
+        self.suspected_at = None;
+        self.is_silent = false;
     }
 
     pub fn record_barrier(&mut self, offset: u64, now: Duration) {
@@ -219,6 +243,7 @@ impl NodeHealth {
         // The node admits requests again, and the send window measures how many.
         if self.send_window.record_barrier(offset, now) && !self.is_blocked(now) {
             self.window = usize::MAX;
+            self.failure_count = 0;
         }
         if std::mem::take(&mut self.is_awaiting_availability) {
             self.record_progress(now);

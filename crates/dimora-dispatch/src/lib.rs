@@ -31,11 +31,13 @@ mod pings;
 mod probe;
 mod queries;
 mod rate_limits;
+mod relay;
 mod resend;
 mod retries;
 mod router;
 mod scheduling_delay;
 mod send_window;
+mod silence;
 mod spread;
 mod statistics;
 #[cfg(test)]

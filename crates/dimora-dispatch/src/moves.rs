@@ -22,10 +22,14 @@ impl Dispatcher {
     /// repeated uploads would keep that full. So a large request leaves only once it is read and overdue.
     fn list_movable_requests(&self, node: NodeId, now: Duration) -> Vec<u64> {
         let unconfirmed: BTreeSet<_> = self.router.health(node).pings.list_sequences().collect();
+        let is_silent = self.router.health(node).is_silent;
         let movable = self.pending.iter().filter(|(sequence, pending)| {
             let holder = pending.holders.iter().find(|it| it.node == node);
             // On a slow uplink `sent_at` is the time of the confirmation.
             holder.is_some_and(|holder| {
+                if !is_silent && self.is_being_relayed(**sequence, pending, now) {
+                    return false;
+                }
                 !self.waits_for_uplink(pending, now)
                     || (!unconfirmed.contains(sequence)
                         && now >= holder.sent_at + self.config.resend_delay)

@@ -17,8 +17,9 @@ const RETRY_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Durat
 
 impl Dispatcher {
     pub(crate) fn fail_overloaded_requests(&mut self, now: Duration) {
+        // A bank with a small share gets few receipts. But a correct node refuses it only while it serves others.
         if self.router.count_refusing_nodes(now) >= self.router.weak_quorum {
-            self.backlog_trend.record_refusals_of_weak_quorum(now);
+            (self.backlog_trend).record_progress(self.get_longest_wait(now), now);
         }
         let error = self.build_overload_error();
         for sequence in self.list_excess_limited_requests(now) {
@@ -57,7 +58,8 @@ impl Dispatcher {
 
     fn is_overload_lasting(&self, now: Duration) -> bool {
         let is_excluded = self.count_waiting_requests() == self.pending.len()
-            && self.router.count_refusing_nodes(now) > self.router.weak_quorum;
+            && self.router.count_refusing_nodes(now) > self.router.weak_quorum
+            && !self.backlog_trend.is_recovering(now);
         is_excluded || (self.backlog_trend.is_growing(now) && self.router.is_overloaded(now))
     }
 

@@ -32,6 +32,7 @@ impl Dispatcher {
         self.mark_late_requests(now);
         self.expire_queries(now);
         self.monitor_entry_node(now);
+        self.leave_silent_nodes(now);
         self.update_first_resend_delay(now);
         self.select_overdue_requests(now);
         for sequence in self.resent.clone() {
@@ -172,10 +173,13 @@ impl Dispatcher {
             return None;
         }
         let delay = self.first_resend_delay;
+        let is_large = |sequence: &u64| self.upload_queue.started.contains_key(sequence);
+        let allows_large_sample = !self.resent.iter().any(is_large);
         let old = (self.pending.iter()).take_while(|(_, it)| now >= it.submitted_at + delay);
         let overdue = old.filter(|(sequence, pending)| {
             !pending.holders.is_empty()
-                && now >= pending.held_since + delay
+                && now >= pending.held_since + delay + self.get_relay_delay(**sequence, pending)
+                && (allows_large_sample || !is_large(sequence))
                 && !self.resent.contains(sequence)
         });
         // A sample convicts only its first holder, so each entry node of a busy bank gets one.
@@ -200,7 +204,8 @@ impl Dispatcher {
         {
             self.remove_holder(sequence, holder.node, now);
         }
-        let age = now.saturating_sub(self.pending[&sequence].held_since);
+        let pending = &self.pending[&sequence];
+        let age = now.saturating_sub(pending.held_since + self.get_relay_delay(sequence, pending));
         // Requests outside the window move only after the sample's receipt, one round trip later, so
         // the few banks that have some do not wait. A missing standby connection costs as much.
         let spread_delay = if self.pending.len() > RESEND_WINDOW {

@@ -8,6 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::byte_window::MIN_LINK_BYTES_PER_S;
+
 /// The window without a recent measurement. It is more than an idle lane admits at once.
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 
@@ -99,6 +101,20 @@ impl SendWindow {
             || (in_flight_bytes < self.get_limit_bytes(now) && !self.has_overdue_barrier(now))
     }
 
+    /// Returns true if the node has confirmed or refused every request.
+    pub fn is_drained(&self) -> bool {
+        !self.is_disabled && self.sent_offset == self.confirmed_offset
+    }
+
+    /// Returns how long the requests before the oldest barrier, or else all, can take to reach the node.
+    pub fn estimate_upload_time(&self) -> Duration {
+        let end_offset = (self.barriers.front()).map_or(self.sent_offset, |it| it.offset);
+        let recent_bytes: usize = self.confirmations.iter().map(|(_, bytes)| bytes).sum();
+        let bytes_per_s = recent_bytes as f64 / self.get_target_delay().as_secs_f64();
+        let byte_count = end_offset.saturating_sub(self.confirmed_offset);
+        Duration::from_secs_f64(byte_count as f64 / bytes_per_s.max(MIN_LINK_BYTES_PER_S))
+    }
+
     /// Returns true if the node admits less than the bank sends. Otherwise a full window is still opening.
     pub fn is_queueing(&self, now: Duration) -> bool {
         let is_reduced = self.get_limit_bytes(now) < INITIAL_WINDOW_BYTES;
@@ -129,14 +145,16 @@ impl SendWindow {
         self.sent_offset
     }
 
-    /// Returns the offset of a barrier that the caller must send now, if one is due.
-    pub fn poll_barrier(&mut self, now: Duration) -> Option<u64> {
+    /// Returns the offset of a barrier that the caller must send now, if one is due. `is_limited` says
+    /// that another limit stops further requests until a barrier returns.
+    pub fn poll_barrier(&mut self, is_limited: bool, now: Duration) -> Option<u64> {
         let last_offset = self.barriers.back().map_or(0, |last| last.offset);
         let uncovered_bytes = self.sent_offset - last_offset.max(self.confirmed_offset);
         let in_flight_bytes = self.sent_offset - self.confirmed_offset;
         let limit_bytes = self.get_limit_bytes(now);
+        let is_full = is_limited || in_flight_bytes >= limit_bytes;
         let is_due = uncovered_bytes >= limit_bytes / BARRIERS_PER_WINDOW
-            || (uncovered_bytes > 0 && in_flight_bytes >= limit_bytes && self.barriers.is_empty())
+            || (uncovered_bytes > 0 && is_full && self.barriers.is_empty())
             || (uncovered_bytes >= BARRIER_SPACING_BYTES
                 && now >= self.barrier_sent_at + BARRIER_INTERVAL);
         (is_due && !self.is_disabled).then(|| self.add_barrier(now))

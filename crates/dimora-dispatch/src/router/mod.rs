@@ -116,7 +116,13 @@ impl Router {
             let health = self.health(node);
             let is_full = needs_window && !health.send_window.has_room(now);
             let is_queueing = is_full && health.send_window.is_queueing(now);
-            if excluded.contains(node) || !health.has_capacity(now) || is_queueing {
+            let has_capacity = match needs_window {
+                true => health.has_capacity_for_small_request(now),
+                false => health.has_capacity(now),
+            };
+            if health.is_silent {
+                continue;
+            } else if excluded.contains(node) || !has_capacity || is_queueing {
                 push_back_count += usize::from(is_queueing || health.is_pushing_back());
                 if push_back_count > self.weak_quorum {
                     break;
@@ -202,7 +208,7 @@ impl Router {
     pub fn send_due_barrier(&mut self, node: NodeId, now: Duration) {
         let health = self.health_mut(node);
         if health.connection == ConnectionState::Open
-            && let Some(offset) = health.send_window.poll_barrier(now)
+            && let Some(offset) = health.poll_barrier(now)
         {
             let barrier = ClientMessage::Barrier { offset };
             self.effects.push_back(Effect::Send(node, barrier));
@@ -216,7 +222,7 @@ impl Router {
     pub fn close(&mut self, node: NodeId) {
         let health = self.health_mut(node);
         health.connection = ConnectionState::Closed;
-        health.is_ping_outstanding = false;
+        health.forget_silence();
         health.pings = Pings::default();
         health.is_awaiting_availability = false;
         health.send_window.is_disabled = false;

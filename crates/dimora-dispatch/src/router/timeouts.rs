@@ -54,7 +54,7 @@ impl Router {
                 if excess_silence >= timeout {
                     timeouts.push((node, format!("no handshake within {timeout:?}")));
                 }
-            } else if health.outstanding_count == 0 {
+            } else if health.outstanding_count == 0 && !health.is_silent {
                 // A node that has refused will be asked again, and a handshake costs it far more.
                 let will_be_retried = is_searched && health.get_failure(now).is_some();
                 let limit = if node == entry_node || will_be_retried {

@@ -10,6 +10,7 @@ mod queries;
 mod rate_limits;
 mod retries;
 mod send_window;
+mod silence;
 mod uploads;
 
 use std::time::Duration;

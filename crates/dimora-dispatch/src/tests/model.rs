@@ -70,6 +70,8 @@ pub struct Model {
     pub is_stalled: bool,
     /// From a request's arrival at a correct node to its receipt.
     pub latency: Duration,
+    /// The first this many nodes report congestion in their pongs.
+    pub congested_node_count: usize,
     /// How long each of the client's tasks waits for the CPU.
     pub scheduling_delay: Duration,
     /// All connections share the uplink equally.
@@ -111,6 +113,7 @@ impl Model {
             modes: vec![Mode::Correct; node_count.into()],
             is_stalled: false,
             latency: LATENCY,
+            congested_node_count: 0,
             scheduling_delay: Duration::ZERO,
             uplink_bytes_per_s: None,
             uploaded_bytes: 0,
@@ -351,7 +354,8 @@ impl Model {
                     false
                 }
                 _ => {
-                    dispatcher.handle_pong(node, None, now);
+                    let is_congested = node.index() < self.congested_node_count;
+                    dispatcher.handle_pong(node, is_congested.then_some(Refusal::Overloaded), now);
                     false
                 }
             });

@@ -34,15 +34,13 @@ fn f_nodes_cannot_fail_a_request_as_overloaded() {
     assert_eq!(model.count_receipts(), 3000);
 }
 
-/// Returns the copies that 40 requests cause at a latency of 900 ms, after `node_count` pongs of congestion.
-fn count_copies(node_count: u8) -> usize {
+/// Returns the copies that 40 requests cause at a latency of 900 ms, while `node_count` nodes report congestion.
+fn count_copies(node_count: usize) -> usize {
     let mut model = create_default_model();
     model.run(3000, 9);
     model.latency = Duration::from_millis(900);
     model.run(4000, 20);
-    for node in (0..node_count).map(NodeId) {
-        (model.dispatcher).handle_pong(node, Some(Refusal::Overloaded), model.now);
-    }
+    model.congested_node_count = node_count;
     model.run(1000, 0);
     model.submit_count = 0;
     model.run(8000, 40);
@@ -74,9 +72,8 @@ fn measure_censoring_after_a_stall(reporting_node_count: u8) -> Duration {
     model.get_longest_wait()
 }
 
-/// A report of congestion lasts 10 s, and a censored bank gets no receipt that would lower its latency.
+/// A censored bank gets no receipt that would lower its latency, so it must ask the nodes again.
 #[test]
-#[should_panic(expected = "after reports of congestion")]
 fn censoring_entry_nodes_after_a_stall_delay_a_bank_at_most_1500_ms() {
     let limit = Duration::from_millis(1500);
     let wait = measure_censoring_after_a_stall(0);

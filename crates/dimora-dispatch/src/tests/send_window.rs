@@ -109,6 +109,33 @@ fn refusals_of_a_small_burst_leave_no_window_closed() {
     assert_eq!(model.count_receipts(), 29);
 }
 
+/// The request window used to grow only with receipts, from one request.
+#[test]
+fn node_that_has_refused_a_few_requests_gets_a_backlog_without_receipts() {
+    let mut model = create_waiting_model();
+    model.run(3000, 9);
+    model.modes.fill(Mode::Refusing(Refusal::Overloaded));
+    model.run(10, 20);
+    model.run(250, 0);
+    model.modes.fill(Mode::Correct);
+    model.is_stalled = true;
+    model.run(500, 5000);
+    assert_eq!(model.dispatcher.parked.len(), 0);
+}
+
+/// All banks send their backlogs at once, so the nodes refuse the first round while their windows open.
+#[test]
+fn backlog_of_an_outage_does_not_fail_as_overloaded() {
+    let mut model = create_admitting_model();
+    model.modes.fill(Mode::Refusing(NO_QUORUM));
+    model.run(2000, 2000);
+    model.modes.fill(Mode::Refusing(Refusal::Overloaded));
+    model.run(600, 600);
+    model.modes.fill(Mode::Admitting(5));
+    model.run(2000, 2000);
+    assert_all_settle(&mut model);
+}
+
 #[test]
 fn late_receipts_do_not_limit_what_the_bank_sends() {
     let mut model = create_default_model();

@@ -91,11 +91,36 @@ fn count_submits_after_500_ms(model: &mut Model, mode: Mode) -> usize {
 }
 
 #[test]
-fn large_request_is_resent_by_500_ms() {
-    for mode in [Mode::Paused, Mode::StallingUploads, Mode::Censoring] {
+fn unread_large_request_is_resent_by_500_ms() {
+    for mode in [Mode::Paused, Mode::StallingUploads] {
         let submit_count = count_submits_after_500_ms(&mut create_default_model(), mode.clone());
         assert_eq!(submit_count, 2, "{mode:?}");
     }
+}
+
+#[test]
+fn large_request_that_a_node_has_read_is_resent_by_1_s() {
+    let mut model = create_default_model();
+    assert_eq!(count_submits_after_500_ms(&mut model, Mode::Censoring), 1);
+    model.run(500, 0);
+    assert_eq!(model.submit_count, 2);
+}
+
+/// Each takes 700 ms, and small requests through other nodes overtake them.
+#[test]
+fn large_requests_that_their_node_is_relaying_are_sent_once() {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    model.modes[0] = Mode::Delaying(Duration::from_millis(500));
+    for _ in 0..3 {
+        let request = model.create_bulk_request(8192);
+        model.submit(request);
+    }
+    model.uplink_bytes_per_s = Some(1 << 30);
+    model.run(100, 2);
+    model.run(2000, 0);
+    assert_eq!(model.count_receipts(), 14);
+    assert!(model.uploaded_bytes < 3 << 20, "{}", model.uploaded_bytes);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Requests whose upload to the 12 peers takes longer than the client's resend delay.
 //!
-//! The links and the requests are 1/10 of the real ones, so an upload takes the real time.
+//! The links, the requests and the rate per entry node are 1/10 of the real ones, so an upload takes the real time.
+
+use std::num::NonZeroUsize;
 
 use dimora_sim::{Fault, LinkConditions, Load, RealBanks, Simulation, SimulationConfig, Violation};
 
@@ -16,7 +18,10 @@ const TRANSFERS_PER_S: u32 = 6000 / SCALE;
 fn run_load(transfers_per_request: u32) -> Result<Simulation, Violation> {
     let mut config = SimulationConfig::new(1, 13).with_interval(from_ms(20));
     config.bank_count = 13;
-    config.real_banks = Some(RealBanks::default());
+    let mut banks = RealBanks::default();
+    let bytes_per_s = banks.client.entry_node_bytes_per_s.get() / SCALE as usize;
+    banks.client.entry_node_bytes_per_s = NonZeroUsize::new(bytes_per_s).unwrap();
+    config.real_banks = Some(banks);
     let mut simulation = Simulation::new(config);
     simulation.check_progress(from_s(5))?;
     let nodes: Vec<_> = simulation.committee().nodes().collect();
@@ -38,9 +43,7 @@ fn run_load(transfers_per_request: u32) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-/// The resend delay and the hold of a resend do not grow with the request's size.
 #[test]
-#[should_panic(expected = "large requests are ordered twice")]
 fn large_requests_on_links_with_spare_capacity_are_ordered_once() {
     check_duplicates(&run_load(60 / SCALE).unwrap());
     let percent = compute_duplicate_percent(&run_load(800 / SCALE).unwrap());
