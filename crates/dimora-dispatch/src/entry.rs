@@ -95,6 +95,8 @@ impl Dispatcher {
                     self.move_requests(holder.node, now);
                 } else if lead >= self.estimate_queue_difference(carrier.sent_at, now) {
                     self.release_movable_requests(holder.node, now);
+                } else {
+                    self.schedule_progress_check(holder.node, *carrier, now);
                 }
             } else if holder.node == lane && lane != sender {
                 let missing = MissingReceipt {
@@ -206,6 +208,7 @@ impl Dispatcher {
             );
         }
         self.run_order_checks(now);
+        self.run_progress_checks(now);
         self.advance_probe(now);
     }
 

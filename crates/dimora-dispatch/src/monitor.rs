@@ -15,6 +15,8 @@ pub(crate) struct EntryMonitor {
     pub carrier_latencies: VecDeque<Duration>,
     pub missing_receipt: Option<MissingReceipt>,
     pub overtaking: Option<Overtaking>,
+    /// At most one per node.
+    pub progress_checks: Vec<ProgressCheck>,
     pub probe: Option<Probe>,
     pub next_probe_at: Option<Duration>,
     pub probe_count: usize,
@@ -47,6 +49,14 @@ pub(crate) struct Overtaking {
 pub(crate) struct OrderCheck {
     pub sequence: u64,
     pub holder: Holder,
+    pub deadline: Duration,
+}
+
+/// A copy that was sent at `sent_before` has overtaken `node`, which must order a request by `deadline`.
+pub(crate) struct ProgressCheck {
+    pub node: NodeId,
+    pub sent_before: Duration,
+    pub started_at: Duration,
     pub deadline: Duration,
 }
 

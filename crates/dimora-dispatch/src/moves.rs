@@ -8,7 +8,7 @@ use std::time::Duration;
 use dimora_types::NodeId;
 
 use crate::dispatcher::Dispatcher;
-use crate::monitor::OrderCheck;
+use crate::monitor::{OrderCheck, ProgressCheck};
 use crate::pending::{Holder, PendingRequest};
 use crate::resend::RESEND_WINDOW;
 
@@ -120,6 +120,32 @@ impl Dispatcher {
             {
                 self.avoid_node(node, "it holds requests that were not resent", now);
                 self.move_requests(node, now);
+            }
+        }
+    }
+
+    /// In a slow cluster, `carrier` may have overtaken `node` because of a shorter queue. A queue delivers some
+    /// of the bank's requests within another half of the latency, and a censor does not.
+    pub(crate) fn schedule_progress_check(&mut self, node: NodeId, carrier: Holder, now: Duration) {
+        let checks = &mut self.monitor.progress_checks;
+        if checks.iter().all(|it| it.node != node) {
+            checks.push(ProgressCheck {
+                node,
+                sent_before: carrier.sent_at,
+                started_at: now,
+                deadline: now + now.saturating_sub(carrier.sent_at) / 2,
+            });
+        }
+    }
+
+    pub(crate) fn run_progress_checks(&mut self, now: Duration) {
+        let checks = (self.monitor.progress_checks).extract_if(.., |it| now >= it.deadline);
+        for check in checks.collect::<Vec<_>>() {
+            let mut holders = self.pending.values().flat_map(|it| &it.holders);
+            if self.router.health(check.node).ordered_at < check.started_at
+                && holders.any(|it| it.node == check.node && it.sent_at <= check.sent_before)
+            {
+                self.release_movable_requests(check.node, now);
             }
         }
     }

@@ -288,9 +288,8 @@ fn slow_cluster_changes_the_entry_node_without_moving_its_requests() {
     assert!(statistics.resend_count < 100, "{statistics:?}");
 }
 
-/// A correct node's queue could explain the first samples, so the other requests stay with the censor.
+/// A correct node's queue could explain the first samples, but it would then order some of the other requests.
 #[test]
-#[should_panic(expected = "a censor in a slow cluster delays a bank by")]
 fn censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms() {
     let mut model = create_default_model();
     model.run(3000, 9);
