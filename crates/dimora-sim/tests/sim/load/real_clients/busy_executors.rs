@@ -35,7 +35,6 @@ fn run_large_requests(transfer_count: u64, requests_per_s: f64) -> Simulation {
 
 /// A small request can stand behind a large one in its lane, and behind further ones at the executor.
 #[test]
-#[should_panic(expected = "a small bank waits")]
 fn large_requests_of_one_bank_spare_small_banks_on_slow_executors() {
     check_small_banks(&run_large_requests(800, 2.0), from_s(1));
 }
