@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -13,8 +14,8 @@ use clap::Parser;
 use dimora_ledger::testing::{IdPreload, TestCluster};
 use dimora_storage::testing::{link_preloaded_ids, preload_ids};
 use dimora_storage::{
-    Disk, FileDisk, HistoryPage, Maintenance, Reader, RequestOutcome, Retention, Store,
-    StoreOptions,
+    Disk, ExecutedBlock, FileDisk, HistoryPage, Maintenance, Reader, RequestOutcome, Retention,
+    Store, StoreOptions,
 };
 use dimora_types::*;
 
@@ -26,6 +27,8 @@ const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
 const NODE_COUNT: u8 = 13;
 /// About the size of one vote vector and one proposal.
 const JOURNAL_RECORD_BYTES: usize = 1600;
+
+type StageHandle<'scope> = ScopedJoinHandle<'scope, Result<Vec<Duration>>>;
 
 #[derive(Parser)]
 struct Arguments {
@@ -71,7 +74,7 @@ struct Arguments {
     /// Drops the files from the page cache every second while transfers are measured.
     #[arg(long)]
     evict_cache: bool,
-    /// Does all work on the calling thread, the two syncs of a group commit too.
+    /// Gives the store no threads of its own, so that a group commit makes its two syncs in turn.
     #[arg(long)]
     single_thread: bool,
     #[arg(long, default_value_t = 96)]
@@ -312,76 +315,124 @@ fn remove_id_runs(directory: &Path) -> Result<()> {
     Ok(names.iter().try_for_each(|name| disk.remove_file(name))?)
 }
 
+/// Runs `process` for each of `inputs` on a thread of its own, as a node does, so that a profile separates the
+/// stages and their data moves between cores. Returns the outputs, and the handle that yields the time for each.
+fn spawn_stage<'scope, I: Send + 'scope, O: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    inputs: mpsc::Receiver<I>,
+    mut process: impl FnMut(I) -> Result<O> + Send + 'scope,
+) -> Result<(mpsc::Receiver<O>, StageHandle<'scope>)> {
+    let (sender, outputs) = mpsc::sync_channel(1);
+    let run_stage = move || {
+        let mut times = Vec::new();
+        for input in inputs {
+            let start = Instant::now();
+            let output = process(input)?;
+            times.push(start.elapsed());
+            if sender.send(output).is_err() {
+                break;
+            }
+        }
+        Ok(times)
+    };
+    let builder = std::thread::Builder::new().name(name.to_owned());
+    Ok((outputs, builder.spawn_scoped(scope, run_stage)?))
+}
+
+fn check_outcomes(block: &Block, executed: &ExecutedBlock) -> Result<()> {
+    for (request, RequestOutcome { outcome, .. }) in block.requests().zip(&executed.outcomes) {
+        let is_old = (request.transfers().next()).is_some_and(|it| it.created_at < START_TIME);
+        let is_expected =
+            |result: &TransferResult| result.is_duplicate == is_old && result.status.is_success();
+        let is_right = matches!(outcome, Outcome::Transfers(all) if all.iter().all(is_expected));
+        ensure!(is_right, "unexpected outcome {outcome:?}");
+    }
+    Ok(())
+}
+
+/// Returns the time that each block has spent in `commit`, `prepare`, `execute` and `seal`.
+fn run_stages(
+    store: &mut Store,
+    workload: &mut Workload<'_>,
+    transfer_count: u64,
+) -> Result<[Vec<Duration>; 4]> {
+    let arguments = workload.arguments;
+    let retention = (arguments.local_segment_count).map(|local_segment_count| Retention::Prune {
+        local_segment_count,
+    });
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention.unwrap_or_default())?;
+    let (writer, executor) = (&mut store.writer, &mut store.executor);
+    let preparer = executor.get_preparer();
+    std::thread::scope(|scope| {
+        let (sender, blocks) = mpsc::sync_channel::<Arc<Block>>(1);
+        let (blocks, commit) = spawn_stage(scope, "commit", blocks, |block| {
+            if !arguments.skip_log {
+                writer.commit(&GroupCommit {
+                    blocks: vec![block.clone()],
+                    journal_records: vec![vec![0; JOURNAL_RECORD_BYTES]],
+                    replaces_journal: block.height() % 1024 == 0,
+                    ..GroupCommit::default()
+                })?;
+            }
+            Ok(block)
+        })?;
+        let (prepared, prepare) = spawn_stage(scope, "prepare", blocks, |block| {
+            Ok(preparer.prepare_block(&block))
+        })?;
+        let (applied, execute) = spawn_stage(scope, "execute", prepared, |mut preparation| {
+            let result = executor.apply_block(&mut preparation)?;
+            executor.finish_block()?;
+            Ok((preparation, result))
+        })?;
+        let (sealed, seal) = spawn_stage(scope, "seal", applied, |(preparation, result)| {
+            Ok((preparation, result.resolve()))
+        })?;
+        let (results, check) = spawn_stage(scope, "check", sealed, |(preparation, executed)| {
+            maintenance.process_sealed_segments()?;
+            check_outcomes(preparation.block(), &executed)
+        })?;
+        scope.spawn(|| results.into_iter().count());
+        let started_at = Instant::now();
+        let block_transfer_count = arguments.transfers_per_request * arguments.requests_per_block;
+        for index in 0..transfer_count / block_transfer_count {
+            if let Some(rate) = arguments.transfers_per_s {
+                let due_s = (index * block_transfer_count) as f64 / rate as f64;
+                let due = Duration::from_secs_f64(due_s);
+                std::thread::sleep(due.saturating_sub(started_at.elapsed()));
+            }
+            if sender.send(workload.build_block()?).is_err() {
+                break;
+            }
+        }
+        drop(sender);
+        let join = |stage: StageHandle<'_>| stage.join().expect("no stage panics");
+        join(check)?;
+        Ok([join(commit)?, join(prepare)?, join(execute)?, join(seal)?])
+    })
+}
+
 fn run_interval(store: &mut Store, workload: &mut Workload<'_>, transfer_count: u64) -> Result<()> {
     let arguments = workload.arguments;
-    let (mut commit_times, mut execution_times) = (Vec::new(), Vec::new());
-    let retention = arguments
-        .local_segment_count
-        .map(|local_segment_count| Retention::Prune {
-            local_segment_count,
-        });
-    let mut maintenance = Maintenance::new(store.reader.clone(), retention.unwrap_or_default())?;
-    let (mut prepare_time, mut seal_time) = (Duration::ZERO, Duration::ZERO);
-    let background_start = read_background_cpu_time()?;
-    let (started_at, io_start) = (Instant::now(), read_io_counters()?);
-    let block_transfer_count = arguments.transfers_per_request * arguments.requests_per_block;
-    for index in 0..transfer_count / block_transfer_count {
-        if let Some(rate) = arguments.transfers_per_s {
-            let due = Duration::from_secs_f64((index * block_transfer_count) as f64 / rate as f64);
-            std::thread::sleep(due.saturating_sub(started_at.elapsed()));
-        }
-        let block = workload.build_block()?;
-        if !arguments.skip_log {
-            let (blocks, journal_records) =
-                (vec![block.clone()], vec![vec![0; JOURNAL_RECORD_BYTES]]);
-            let replaces_journal = block.height() % 1024 == 0;
-            let group = GroupCommit {
-                blocks,
-                journal_records,
-                replaces_journal,
-                ..GroupCommit::default()
-            };
-            let start = Instant::now();
-            store.writer.commit(&group)?;
-            commit_times.push(start.elapsed());
-            maintenance.process_sealed_segments()?;
-        }
-        let start = Instant::now();
-        let mut preparation = store.executor.get_preparer().prepare_block(&block);
-        let prepared_at = Instant::now();
-        let result = store.executor.apply_block(&mut preparation)?;
-        let applied_at = Instant::now();
-        let executed = result.resolve();
-        prepare_time += prepared_at - start;
-        seal_time += applied_at.elapsed();
-        store.executor.finish_block()?;
-        execution_times.push(start.elapsed());
-        for (request, RequestOutcome { outcome, .. }) in block.requests().zip(&executed.outcomes) {
-            let is_old = request
-                .transfers()
-                .next()
-                .is_some_and(|it| it.created_at < START_TIME);
-            let is_expected = |result: &TransferResult| {
-                result.is_duplicate == is_old && result.status.is_success()
-            };
-            let is_right =
-                matches!(outcome, Outcome::Transfers(all) if all.iter().all(is_expected));
-            ensure!(is_right, "unexpected outcome {outcome:?}");
-        }
-    }
+    let (background_start, io_start) = (read_background_cpu_time()?, read_io_counters()?);
+    let [commit_times, stage_times @ ..] = run_stages(store, workload, transfer_count)?;
     let divide = |time: Duration| time.as_nanos() / u128::from(transfer_count);
+    let sum_stages = |index: usize| stage_times.iter().map(|times| times[index]).sum();
+    let execution_times: Vec<Duration> = (0..commit_times.len()).map(sum_stages).collect();
     let execution_ns = divide(execution_times.iter().sum());
     let background_ns = divide(read_background_cpu_time()? - background_start);
     println!("  per transfer: execution {execution_ns} ns, background CPU {background_ns} ns");
-    let (prepare_ns, seal_ns) = (divide(prepare_time), divide(seal_time));
-    let apply_ns = execution_ns - prepare_ns - seal_ns;
+    let [prepare_ns, apply_ns, seal_ns] =
+        (stage_times.each_ref()).map(|it| divide(it.iter().sum()));
     println!("  stages: prepare {prepare_ns} ns, apply {apply_ns} ns, seal {seal_ns} ns");
     let io_end = read_io_counters()?;
     let [read_count, written_bytes] =
         [0, 1].map(|index| (io_end[index] - io_start[index]) as f64 / transfer_count as f64);
     println!("  per transfer: {read_count:.4} read calls, {written_bytes:.0} bytes written");
     print_latency("block execution", execution_times);
-    print_latency("group commit", commit_times);
+    if !arguments.skip_log {
+        print_latency("group commit", commit_times);
+    }
     if !arguments.skip_log && arguments.local_segment_count.is_none() {
         for bank in [1, 100, BANK_COUNT].map(BankId) {
             let accounts = store.executor.ledger().get_accounts(bank);
@@ -440,12 +491,14 @@ fn measure_history(reader: &Reader, bank: BankId, stored_count: u64) -> Result<(
     Ok(())
 }
 
-/// Returns the CPU time of all threads but the main one.
+/// Returns the CPU time of the store's own threads.
 fn read_background_cpu_time() -> Result<Duration> {
     let mut total_ns = 0;
     for task in std::fs::read_dir("/proc/self/task")? {
         let task = task?;
-        if task.file_name().to_str() != Some(&std::process::id().to_string()) {
+        if std::fs::read_to_string(task.path().join("comm"))
+            .is_ok_and(|it| it.starts_with("storage-"))
+        {
             let statistics = std::fs::read_to_string(task.path().join("schedstat"))?;
             total_ns += statistics
                 .split(' ')
