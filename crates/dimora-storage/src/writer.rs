@@ -9,10 +9,10 @@ use crate::commit::Sequences;
 use crate::error::{Result, StorageError};
 use crate::journal::Journal;
 use crate::layout::{DAMAGE_MARKER_NAME, LOG_DAMAGE_MARKER_NAME};
-use crate::log::{LogAppender, LogReader};
+use crate::log::{LogAppender, LogReader, Successor};
 use crate::options::StoreOptions;
 use crate::recovery::RecoveredFiles;
-use crate::worker::Worker;
+use crate::worker::{JobHandle, Worker};
 
 /// Certificates wait for the next write to the log. At this limit they cause one.
 const MAX_UNWRITTEN_CERTIFICATE_COUNT: usize = 256;
@@ -21,6 +21,7 @@ const MAX_UNWRITTEN_CERTIFICATE_COUNT: usize = 256;
 pub struct LogWriter {
     log: Arc<LogReader>,
     appender: LogAppender,
+    successor: Option<Successor>,
     journal: Journal,
     sequences: Sequences,
     unwritten_certificates: Vec<Arc<BlockCertificate>>,
@@ -44,6 +45,7 @@ impl LogWriter {
                 journal: files.journal.sequence,
             },
             appender: files.appender,
+            successor: None,
             journal: files.journal,
             unwritten_certificates: Vec::new(),
             segment_bytes: options.segment_bytes,
@@ -84,6 +86,7 @@ impl LogWriter {
             .log
             .max(self.sequences.journal)
             .saturating_add(1);
+        let successor_sync = self.advance_successor(is_final)?;
         let writes_log = self.encode_log_records(group, is_final)?;
         let appends_journal =
             is_final || (!group.replaces_journal && !group.journal_records.is_empty());
@@ -100,6 +103,7 @@ impl LogWriter {
                 .append(&group.journal_records, self.sequences)?;
         }
         self.sync_files(writes_log, appends_journal)?;
+        successor_sync.map_or(Ok(()), |sync| sync.wait_for_result())?;
         if writes_log {
             self.log.add_offsets(self.appender.take_new_offsets());
         }
@@ -110,15 +114,34 @@ impl LogWriter {
         Ok(())
     }
 
+    /// If the active segment is due to be sealed, copies some pending batches to the next one, and activates that
+    /// once it has all. Returns the sync of an incomplete copy.
+    fn advance_successor(&mut self, is_final: bool) -> Result<Option<JobHandle<()>>> {
+        let directory = &self.log.directory;
+        let is_seal_requested = self.log.is_seal_requested.load(Ordering::Relaxed);
+        let mut successor = match self.successor.take() {
+            Some(successor) => successor,
+            None if is_seal_requested || self.appender.is_full(self.segment_bytes) => {
+                Successor::create(directory, &self.appender)?
+            }
+            None => return Ok(None),
+        };
+        if !is_seal_requested
+            && !is_final
+            && !successor.copy_batches(&self.appender, self.segment_bytes)
+        {
+            let file = successor.write_commit(self.sequences)?;
+            self.successor = Some(successor);
+            return Ok(Some(self.sync_worker.submit(move || file.sync())));
+        }
+        self.appender = successor.finish(directory, &self.appender)?;
+        (self.log).activate_segment(self.appender.publish(directory, self.sequences)?);
+        self.log.is_seal_requested.store(false, Ordering::Relaxed);
+        Ok(None)
+    }
+
     /// Returns true if the log has a commit to write.
     fn encode_log_records(&mut self, group: &GroupCommit, is_final: bool) -> Result<bool> {
-        let is_seal_requested = self.log.is_seal_requested.load(Ordering::Relaxed);
-        if is_seal_requested || self.appender.is_full(self.segment_bytes) {
-            self.appender = self.appender.create_successor(&self.log.directory)?;
-            self.log
-                .activate_segment(self.appender.publish(&self.log.directory, self.sequences)?);
-            self.log.is_seal_requested.store(false, Ordering::Relaxed);
-        }
         group
             .batches
             .iter()

@@ -204,6 +204,14 @@ impl DataDirectory {
         RecordFile::initialize(name, file, self.cluster_id, salt)
     }
 
+    /// Changes the name under which a created file will be published.
+    pub fn rename_temporary_file(&self, file: &mut RecordFile, name: String) -> Result<()> {
+        let [source, target] = [&file.name, &name].map(|it| format!("{it}{TEMPORARY_SUFFIX}"));
+        self.rename_without_sync(&source, &target)?;
+        file.name = name;
+        Ok(())
+    }
+
     /// Makes a created file durable under its name, atomically replacing any earlier file.
     pub fn publish_file(&self, file: &RecordFile) -> Result<()> {
         file.sync()?;

@@ -3,13 +3,15 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use dimora_types::{Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal};
+use dimora_types::{
+    Block, BlockCertificate, Digest, Height, SignedBatch, SignedProposal, measure_encoded_len,
+};
 
 use super::batch_record::{BatchEncoder, BatchForm};
 use super::segment::{
     BatchReference, BlockRecord, LaneTips, Segment, SegmentScan, SegmentTable, is_above_cut,
 };
-use crate::commit::{CommitWriter, Sequences};
+use crate::commit::{CommitWriter, FIRST_RECORD_OFFSET, Sequences};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
 use crate::layout::SEGMENT_NAMES;
@@ -115,14 +117,46 @@ impl LogAppender {
             .map_or(0, |proposal| proposal.height())
     }
 
+    /// Makes an unpublished segment without blocks start after the last block of `previous`. Returns false,
+    /// and changes nothing, if that block's proposal does not fit in the start record, which must have been written.
+    pub(super) fn move_start(
+        &mut self,
+        directory: &DataDirectory,
+        previous: &Self,
+    ) -> Result<bool> {
+        let proposal = &previous.last_proposal;
+        if previous.last_height() == self.last_height() {
+            return Ok(true);
+        }
+        if measure_encoded_len(proposal) != measure_encoded_len(&self.last_proposal) {
+            return Ok(false);
+        }
+        let (file, mut record) = (&mut self.commits.file, Vec::new());
+        file.encode_record(
+            &mut record,
+            FIRST_RECORD_OFFSET,
+            RecordKind::SegmentStart,
+            proposal,
+        );
+        file.write_at(FIRST_RECORD_OFFSET, &record)?;
+        self.first_height = previous.last_height() + 1;
+        directory.rename_temporary_file(file, SEGMENT_NAMES.format_name(self.first_height))?;
+        self.last_proposal = proposal.clone();
+        (self.pending_batches).retain(|digest, _| previous.pending_batches.contains_key(digest));
+        Ok(true)
+    }
+
     /// Returns the batches above the last cut, in the order of writing.
     pub fn list_pending_batches(&self) -> Vec<Arc<SignedBatch>> {
+        let entries = self.list_pending_entries().into_iter();
+        entries.map(|(_, batch)| batch.clone()).collect()
+    }
+
+    /// Like [`Self::list_pending_batches`], each with its offset.
+    pub(super) fn list_pending_entries(&self) -> Vec<&(u64, Arc<SignedBatch>)> {
         let mut entries: Vec<_> = self.pending_batches.values().collect();
         entries.sort_unstable_by_key(|(offset, _)| offset);
         entries
-            .into_iter()
-            .map(|(_, batch)| batch.clone())
-            .collect()
     }
 
     /// Adds `batch` unless it is stored already or no future block can include it.

@@ -11,6 +11,7 @@ mod batch_record;
 mod reader;
 mod request_table;
 mod segment;
+mod successor;
 mod unchecked_segments;
 
 pub(crate) use appender::LogAppender;
@@ -19,4 +20,5 @@ pub(crate) use batch_record::OPTIONAL_BATCH_BYTES;
 pub use batch_record::SenderCache;
 pub(crate) use reader::{LogReader, read_table};
 pub(crate) use segment::{Segment, SegmentScan, StoredBlock, read_start};
+pub(crate) use successor::Successor;
 pub(crate) use unchecked_segments::UncheckedSegments;

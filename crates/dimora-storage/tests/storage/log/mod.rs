@@ -10,3 +10,4 @@ mod headers;
 mod maintenance;
 mod outcomes;
 mod repair_order;
+mod successor;

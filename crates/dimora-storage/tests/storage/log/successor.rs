@@ -1,0 +1,101 @@
+//! The start of a segment while many batches are pending.
+
+use dimora_sim::{Random, SimulatedDisk};
+use dimora_storage::*;
+use dimora_types::{Digest, GroupCommit, Height};
+
+use crate::script::{Script, list_files, read_file};
+
+/// A batch is written this many group commits before its block.
+const PENDING_COUNT: u64 = 8;
+const BLOCK_COUNT: u64 = 150;
+
+fn create_script() -> Script {
+    let mut script = Script::generate(BLOCK_COUNT + PENDING_COUNT, 8, 3600);
+    script.options.segment_bytes = 20_000;
+    script.options.checkpoint_transfer_count = 1 << 20;
+    script
+}
+
+fn build_group(script: &Script, height: Height) -> GroupCommit {
+    let steps = (height..=height + PENDING_COUNT).map(|height| script.get_step(height));
+    GroupCommit {
+        batches: steps.flat_map(|step| step.block.batches.clone()).collect(),
+        ..script.build_group(height)
+    }
+}
+
+/// Returns the size of all segments, published or not.
+fn measure_segments(disk: &SimulatedDisk) -> usize {
+    let names = [".log", ".log.tmp"].map(|suffix| list_files(disk, suffix));
+    let files = names.iter().flatten().map(|name| read_file(disk, name));
+    files.map(|bytes| bytes.len()).sum()
+}
+
+/// Every vote waits for a group commit.
+#[test]
+fn no_group_commit_copies_all_pending_batches() {
+    let (script, disk) = (create_script(), SimulatedDisk::default());
+    let mut writer = script.open_store(&disk).unwrap().writer;
+    let mut written_sizes = Vec::new();
+    for height in 1..=BLOCK_COUNT {
+        let previous_bytes = measure_segments(&disk);
+        writer.commit(&build_group(&script, height)).unwrap();
+        written_sizes.push(measure_segments(&disk) - previous_bytes);
+    }
+    assert!(list_files(&disk, ".log").len() >= 3);
+    written_sizes.drain(..PENDING_COUNT as usize);
+    written_sizes.sort_unstable();
+    let median_bytes = written_sizes[written_sizes.len() / 2];
+    assert!(
+        written_sizes.pop() < Some(4 * median_bytes),
+        "the median is {median_bytes}"
+    );
+    writer.close().unwrap();
+    assert_eq!(list_files(&disk, ".tmp"), [""; 0]);
+}
+
+#[test]
+fn a_power_loss_at_any_step_keeps_every_block_and_the_pending_batches_in_order() {
+    let script = create_script();
+    let mut interrupted_count = 0;
+    for operation_count in 0.. {
+        let disk = SimulatedDisk::default();
+        let mut writer = script.open_store(&disk).unwrap().writer;
+        let mut height = 0;
+        while list_files(&disk, ".log.tmp").is_empty() {
+            height += 1;
+            writer.commit(&build_group(&script, height)).unwrap();
+        }
+        disk.schedule_failure(operation_count);
+        while writer.commit(&build_group(&script, height + 1)).is_ok() {
+            height += 1;
+        }
+        drop(writer);
+        disk.clear_failure();
+        let is_copying = !list_files(&disk, ".log.tmp").is_empty();
+        interrupted_count += usize::from(is_copying);
+        disk.lose_power(&mut Random::new(operation_count));
+
+        let Store {
+            recovered, reader, ..
+        } = script.open_store(&disk).unwrap();
+        assert!(!recovered.is_damaged && !recovered.is_log_damaged);
+        let last_height = recovered.last_proposal.unwrap().height();
+        assert!((height..=height + 1).contains(&last_height));
+        let get_digest = |height| script.get_step(height).block.batches[0].digest();
+        let expected: Vec<Digest> = (last_height + 1..=last_height + PENDING_COUNT)
+            .map(get_digest)
+            .collect();
+        let digests = Vec::from_iter(recovered.pending_batches.iter().map(|it| it.digest()));
+        assert_eq!(digests, expected, "after {operation_count} operations");
+        for height in 1..=last_height {
+            let block = reader.read_block(height).unwrap().unwrap();
+            assert_eq!(block.batches[0].digest(), get_digest(height));
+        }
+        if !is_copying && operation_count > 60 {
+            break;
+        }
+    }
+    assert!(interrupted_count >= 10, "{interrupted_count} interruptions");
+}
