@@ -9,7 +9,9 @@ use dimora_types::{
     Height, Reference, Timestamp, TransferId, decode,
 };
 
+use crate::account_order::AccountOrder;
 use crate::history::{EntryContent, EntryPosition};
+use crate::prefetch::{prefetch_lines, prefetch_spare_capacity};
 use crate::store::TransferSource;
 
 /// One account's part in a posting.
@@ -59,8 +61,10 @@ pub struct BlockPostings {
     pub time: Timestamp,
     rows: Vec<Posting>,
     bytes: Vec<u8>,
-    /// The running hash before each entry that is the first of a chunk of
-    /// [`crate::HISTORY_CHUNK_ENTRY_COUNT`], debit before credit. It is empty under rule version 1.
+    /// It is empty until the block is sealed.
+    pub(crate) account_order: AccountOrder,
+    /// The running hash before each entry that is the first of a chunk of [`crate::HISTORY_CHUNK_ENTRY_COUNT`],
+    /// in the order of [`Self::list_accounts`]. It is empty under rule version 1.
     pub start_hashes: Vec<Digest>,
 }
 
@@ -95,6 +99,7 @@ impl BlockPostings {
             time,
             rows: Vec::with_capacity(transfer_count),
             bytes: Vec::with_capacity(transfer_count * 40),
+            account_order: AccountOrder::default(),
             start_hashes: Vec::new(),
         }
     }
@@ -103,10 +108,17 @@ impl BlockPostings {
         &self.rows
     }
 
+    #[inline(always)]
+    pub(crate) fn prefetch_reference(&self, posting: &Posting) {
+        prefetch_lines::<2, _>(&self.bytes[posting.offset..]);
+    }
+
     /// `sides` are the debit and the credit.
     #[inline(always)]
     pub(crate) fn push(&mut self, content: &PostingContent<'_>, sides: [Option<PostingSide>; 2]) {
         let (offset, reference) = (self.bytes.len(), content.reference.as_bytes());
+        prefetch_spare_capacity(&self.bytes);
+        prefetch_spare_capacity(&self.rows);
         self.bytes.extend_from_slice(reference);
         if let Some(extras) = content.extras {
             (extras.serialize(&mut self.bytes)).expect("writing to a Vec cannot fail");

@@ -3,17 +3,22 @@
 use std::convert::Infallible;
 
 use dimora_types::{
-    BankId, Block, Fingerprint, ItemTag, Operation, RequestKeys, RuleVersion, SignedRequest,
-    Transfer, TransferKey,
+    BankId, Block, Fingerprint, FingerprintBatch, HashMany, ItemTag, Operation, RequestKeys,
+    RuleVersion, SignedRequest, Transfer, TransferKey,
 };
 
+use crate::prefetch::{PREFETCH_DISTANCE, prefetch_request, prefetch_spare_capacity};
 use crate::store::derive_guard_key;
+
+const NO_FINGERPRINT: Fingerprint = Fingerprint::Short([0; 8]);
 
 /// A transfer or a resolution.
 #[derive(Clone, Copy)]
 pub(crate) struct PreparedItem {
     /// That of the record that a new transfer writes.
     pub fingerprint: Fingerprint,
+    /// The bank whose book is prefetched besides the submitter's.
+    pub payee: BankId,
     /// The index of the item's key in [`PreparedBlock::keys`]. The keys of a transfer's guards follow,
     /// and then the key of the transfer that it returns.
     pub key_index: u32,
@@ -36,7 +41,7 @@ pub struct PreparedBlock {
 pub fn list_request_keys(request: &SignedRequest) -> RequestKeys {
     let mut prepared = PreparedBlock::create_empty();
     if let Some(bank) = request.submitter().as_bank() {
-        prepared.add_request(bank, request);
+        prepared.add_request(bank, request, None);
     }
     RequestKeys {
         request_digest: request.digest(),
@@ -57,11 +62,20 @@ impl PreparedBlock {
     }
 
     pub fn new(block: &Block) -> Self {
-        Self::with_rules(block, block.rule_version())
+        Self::with_rules(block, block.rule_version(), None)
+    }
+
+    /// Returns the result of [`Self::new`], with the fingerprints from `hash_many`.
+    pub fn with_batched_hashes(block: &Block, hash_many: HashMany) -> Self {
+        Self::with_rules(block, block.rule_version(), Some(hash_many))
     }
 
     /// The keys do not depend on `version`.
-    pub(crate) fn with_rules(block: &Block, version: RuleVersion) -> Self {
+    pub(crate) fn with_rules(
+        block: &Block,
+        version: RuleVersion,
+        hash_many: Option<HashMany>,
+    ) -> Self {
         let item_count = block.transfer_count();
         let mut prepared = Self {
             version,
@@ -69,29 +83,53 @@ impl PreparedBlock {
             keys: Vec::with_capacity(item_count),
             permanent_keys: Vec::new(),
         };
+        let mut batch = hash_many.map(FingerprintBatch::new);
+        let mut later_requests = block.requests().skip(PREFETCH_DISTANCE);
         for request in block.requests() {
+            later_requests.next().inspect(|it| prefetch_request(it));
             if let Some(bank) = request.submitter().as_bank() {
-                prepared.add_request(bank, request);
+                prepared.add_request(bank, request, batch.as_mut());
             }
+        }
+        if let Some(batch) = &mut batch {
+            prepared.set_fingerprints(batch);
         }
         prepared
     }
 
-    fn add_request(&mut self, bank: BankId, request: &SignedRequest) {
+    fn set_fingerprints(&mut self, batch: &mut FingerprintBatch) {
+        batch.drain_fingerprints(|index, fingerprint| self.items[index].fingerprint = fingerprint);
+    }
+
+    /// With a `batch`, the tagged fingerprints are set only by [`Self::set_fingerprints`].
+    fn add_request(
+        &mut self,
+        bank: BankId,
+        request: &SignedRequest,
+        mut batch: Option<&mut FingerprintBatch>,
+    ) {
         if request.item_count() > request.transfer_count()
             && let Operation::Resolve(resolutions) = request.decode_operation()
         {
             for resolution in resolutions {
-                self.add_item(resolution.key, Fingerprint::Short([0; 8]));
+                self.add_item(resolution.key, bank, NO_FINGERPRINT);
             }
             return;
         }
         let is_tagged = self.version >= RuleVersion::V4 && request.reads_replays();
         let (digest, mut index) = (request.digest(), 0);
         let Ok(()) = request.visit_transfers(|transfer| {
-            let fingerprint = match is_tagged {
-                true => Fingerprint::compute_tagged(transfer, ItemTag::new(&digest, index)),
-                false => Fingerprint::compute(transfer, self.version),
+            let tag = is_tagged.then(|| ItemTag::new(&digest, index));
+            let fingerprint = match (tag, &mut batch) {
+                (None, _) => Fingerprint::compute(transfer, self.version),
+                (Some(tag), None) => Fingerprint::compute_tagged(transfer, tag),
+                (Some(tag), Some(batch)) => {
+                    if batch.is_full() {
+                        self.set_fingerprints(batch);
+                    }
+                    batch.add_transfer(self.items.len(), transfer, tag);
+                    NO_FINGERPRINT
+                }
             };
             self.add_transfer(bank, transfer, fingerprint);
             index += 1;
@@ -102,7 +140,7 @@ impl PreparedBlock {
     #[inline]
     fn add_transfer(&mut self, payer: BankId, transfer: &Transfer, fingerprint: Fingerprint) {
         let (id, key_index) = (transfer.id, self.keys.len());
-        self.add_item(TransferKey { payer, id }, fingerprint);
+        self.add_item(TransferKey { payer, id }, transfer.payee, fingerprint);
         for guard in transfer.repeat_checks.list_guards() {
             self.keys.push(derive_guard_key(payer, guard));
         }
@@ -118,9 +156,12 @@ impl PreparedBlock {
     }
 
     #[inline]
-    fn add_item(&mut self, key: TransferKey, fingerprint: Fingerprint) {
+    fn add_item(&mut self, key: TransferKey, payee: BankId, fingerprint: Fingerprint) {
+        prefetch_spare_capacity(&self.items);
+        prefetch_spare_capacity(&self.keys);
         self.items.push(PreparedItem {
             fingerprint,
+            payee,
             key_index: self.keys.len() as u32,
             permanent_key_index: self.permanent_keys.len() as u32,
         });

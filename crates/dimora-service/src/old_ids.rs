@@ -9,7 +9,7 @@
 use std::time::Instant;
 
 use dimora_storage::RequestOutcome;
-use dimora_types::{Outcome, Refusal, Submitter, TransferResult};
+use dimora_types::{Refusal, Submitter, TransferResult};
 use foldhash::HashMap;
 
 use crate::limit::Limit;
@@ -29,7 +29,7 @@ pub struct IneffectiveResolutions(HashMap<Submitter, TokenBucket>);
 impl IneffectiveResolutions {
     /// Takes the first outcome of a request with resolutions that this node has admitted.
     pub fn record_outcome(&mut self, outcome: &RequestOutcome, now: Instant) {
-        let Outcome::Transfers(results) = &outcome.outcome else {
+        let Some(results) = outcome.outcome.get_results() else {
             return;
         };
         let is_ineffective =

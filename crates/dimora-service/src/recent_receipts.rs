@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dimora_storage::PackedOutcome;
 use dimora_types::{Digest, Outcome, SignedRequest};
 use foldhash::{HashMap, HashMapExt};
 
@@ -167,9 +168,11 @@ fn get_open_table(tables: &mut VecDeque<Table>) -> &mut Table {
 }
 
 /// Returns the memory of `outcome`, in outcomes of one transfer.
-fn measure_outcome(outcome: &Outcome) -> usize {
-    let count = match outcome {
-        Outcome::Transfers(results) => results.len().div_ceil(OUTCOME_RESULT_COUNT),
+fn measure_outcome(outcome: &PackedOutcome) -> usize {
+    if let Some(results) = outcome.get_results() {
+        return results.len().div_ceil(OUTCOME_RESULT_COUNT).max(1);
+    }
+    let count = match &*outcome.to_outcome() {
         Outcome::TimeFalls(falls) => falls.as_slice().len().div_ceil(OUTCOME_RESULT_COUNT),
         Outcome::Accounts(accounts) => accounts.len().div_ceil(4),
         _ => 1,
@@ -187,6 +190,6 @@ mod tests {
     fn long_list_of_time_falls_counts_as_several_outcomes() {
         let falls: Vec<(Height, _)> = (1..=1024).map(|height| (height, Timestamp(0))).collect();
         let outcome = Outcome::TimeFalls(decode(&encode(&falls)).unwrap());
-        assert_eq!(measure_outcome(&outcome), 64);
+        assert_eq!(measure_outcome(&outcome.clone().into()), 64);
     }
 }

@@ -345,7 +345,7 @@ fn check_outcomes(block: &Block, executed: &ExecutedBlock) -> Result<()> {
         let is_old = (request.transfers().next()).is_some_and(|it| it.created_at < START_TIME);
         let is_expected =
             |result: &TransferResult| result.is_duplicate == is_old && result.status.is_success();
-        let is_right = matches!(outcome, Outcome::Transfers(all) if all.iter().all(is_expected));
+        let is_right = (outcome.get_results()).is_some_and(|all| all.iter().all(is_expected));
         ensure!(is_right, "unexpected outcome {outcome:?}");
     }
     Ok(())

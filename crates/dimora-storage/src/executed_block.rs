@@ -2,8 +2,10 @@
 
 use commonware_cryptography::{Hasher as _, Sha256};
 use commonware_parallel::Sequential;
+use dimora_ledger::PackedOutcome;
+use dimora_ledger::prefetch::{prefetch_later_elements, prefetch_spare_capacity};
 use dimora_types::{
-    BankId, Block, BlockHeader, Digest, LedgerEvent, MerkleTree, NodeId, Outcome, OutcomeProof,
+    BankId, Block, BlockHeader, Digest, LedgerEvent, MerkleTree, NodeId, OutcomeProof,
     RejectReason, Submitter, Timestamp, TransferResult, TransferStatus, hash_outcomes,
 };
 
@@ -13,7 +15,7 @@ pub struct RequestOutcome {
     pub submitter: Submitter,
     /// The lane that carried the request.
     pub lane: NodeId,
-    pub outcome: Outcome,
+    pub outcome: PackedOutcome,
 }
 
 #[derive(Clone)]
@@ -36,7 +38,7 @@ impl ExecutedBlock {
         block: &Block,
         time: Timestamp,
         state_hash: Digest,
-        outcomes: Vec<Outcome>,
+        outcomes: Vec<PackedOutcome>,
         events: &[(u32, LedgerEvent)],
     ) -> Self {
         let mut expired_count = 0;
@@ -52,23 +54,20 @@ impl ExecutedBlock {
             }
         }
         let reservations = list_reservations(block, &outcomes);
-        let requests = block.batches.iter().flat_map(|batch| {
-            batch
-                .requests()
-                .iter()
-                .map(|request| (request, batch.lane()))
-        });
         let mut results = Vec::with_capacity(outcomes.len());
-        results.extend(
-            requests
-                .zip(outcomes)
-                .map(|((request, lane), outcome)| RequestOutcome {
+        let mut outcomes = outcomes.into_iter();
+        for batch in &block.batches {
+            for (request, outcome) in batch.requests().iter().zip(&mut outcomes) {
+                prefetch_later_elements(request);
+                prefetch_spare_capacity(&results);
+                results.push(RequestOutcome {
                     request_digest: request.digest(),
                     submitter: request.submitter(),
-                    lane,
+                    lane: batch.lane(),
                     outcome,
-                }),
-        );
+                });
+            }
+        }
         let contents = (results.iter()).map(|it| (&it.request_digest, it.lane, &it.outcome));
         let tree = MerkleTree::build_with(hash_outcomes(contents, hash_many), hash_many);
         let header = BlockHeader {
@@ -108,17 +107,17 @@ impl ExecutedBlock {
         Some(OutcomeProof {
             request_digest,
             lane,
-            outcome,
+            outcome: outcome.into_outcome(),
             path: self.tree.get_path_after(index, previous_index)?,
         })
     }
 }
 
-fn list_reservations(block: &Block, outcomes: &[Outcome]) -> Vec<(BankId, BankId)> {
+fn list_reservations(block: &Block, outcomes: &[PackedOutcome]) -> Vec<(BankId, BankId)> {
     let is_new = |it: &TransferResult| it.status == TransferStatus::Pending && !it.is_duplicate;
     let mut reservations = Vec::new();
     for (request, outcome) in block.requests().zip(outcomes) {
-        if let Outcome::Transfers(results) = outcome
+        if let Some(results) = outcome.get_results()
             && results.iter().any(is_new)
             && let Some(payer) = request.submitter().as_bank()
         {
@@ -131,14 +130,14 @@ fn list_reservations(block: &Block, outcomes: &[Outcome]) -> Vec<(BankId, BankId
 }
 
 /// With AVX-512, it hashes 16 consecutive inputs of one length at once.
-fn hash_many(inputs: &[&[u8]]) -> Vec<Digest> {
+pub fn hash_many(inputs: &[&[u8]]) -> Vec<Digest> {
     let digests = Sha256::hash_many(inputs, &Sequential);
     digests.into_iter().map(|digest| Digest(digest.0)).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use dimora_types::{hash_outcome, hash_value};
+    use dimora_types::{Outcome, hash_outcome, hash_value};
 
     use super::*;
 

@@ -50,11 +50,12 @@ pub use backup::{
 pub use copy::{CopyScope, LedgerCopy};
 pub use coverage::Coverage;
 pub use dimora_ledger::ID_PAGE_BYTES;
+pub use dimora_ledger::PackedOutcome;
 pub use dimora_ledger::{Deferred, list_request_keys};
 pub use disk::{Disk, DiskFile, DiskSpace, FileDisk, LOW_SPACE_PERCENT, inherit_owner};
 pub use era::InstalledEra;
 pub use error::StorageError;
-pub use executed_block::{ExecutedBlock, RequestOutcome};
+pub use executed_block::{ExecutedBlock, RequestOutcome, hash_many};
 pub use executor::Executor;
 pub use file_monitor::FileMonitor;
 pub use height_ranges::HeightRanges;

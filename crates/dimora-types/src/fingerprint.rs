@@ -1,13 +1,16 @@
 //! The hash by which a record recognises a repeat of its transfer, and the request that decided it.
 
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::encode;
-use crate::hash::{Digest, Hasher, hash_short_input};
+use crate::hash::{Digest, HashMany, hash_short_input};
 use crate::rule_version::RuleVersion;
 use crate::transfer::Transfer;
+
+const TAGGED_DOMAIN: &str = "dimora/4";
 
 /// Identifies one transfer or resolution of one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,7 +54,11 @@ impl Fingerprint {
     /// so that both hash the same number of blocks.
     #[inline]
     pub fn compute_tagged(transfer: &Transfer, tag: ItemTag) -> Self {
-        let digest = hash_details("dimora/4", &tag.0, transfer);
+        Self::from_tagged_digest(tag, &hash_details(TAGGED_DOMAIN, &tag.0, transfer))
+    }
+
+    #[inline]
+    fn from_tagged_digest(tag: ItemTag, digest: &Digest) -> Self {
         let mut bytes = [0; 20];
         bytes[..8].copy_from_slice(&tag.0);
         bytes[8..].copy_from_slice(&digest.0[..12]);
@@ -87,18 +94,120 @@ impl Fingerprint {
     }
 }
 
+/// Computes [`Fingerprint::compute_tagged`] of many transfers at once.
+pub struct FingerprintBatch {
+    hash_many: HashMany,
+    bytes: Vec<u8>,
+    /// The caller's index, the tag, and the range of the hash input in `bytes`.
+    inputs: Vec<(usize, ItemTag, Range<usize>)>,
+}
+
+impl FingerprintBatch {
+    /// At this size the inputs still fit in the first-level cache.
+    const FULL_COUNT: usize = 256;
+
+    pub fn new(hash_many: HashMany) -> Self {
+        Self {
+            hash_many,
+            bytes: Vec::new(),
+            inputs: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn add_transfer(&mut self, index: usize, transfer: &Transfer, tag: ItemTag) {
+        let (start, bytes) = (self.bytes.len(), &mut self.bytes);
+        bytes.push(TAGGED_DOMAIN.len() as u8);
+        bytes.extend_from_slice(TAGGED_DOMAIN.as_bytes());
+        bytes.extend_from_slice(&tag.0);
+        visit_details(transfer, |parts| {
+            parts.iter().for_each(|it| bytes.extend_from_slice(it))
+        });
+        self.inputs.push((index, tag, start..bytes.len()));
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.inputs.len() >= Self::FULL_COUNT
+    }
+
+    /// Calls `visit` with the index and the fingerprint of each added transfer, and empties the batch.
+    pub fn drain_fingerprints(&mut self, mut visit: impl FnMut(usize, Fingerprint)) {
+        // Only adjacent inputs of one length share the SIMD lanes.
+        self.inputs.sort_unstable_by_key(|(.., range)| range.len());
+        let inputs = Vec::from_iter(
+            self.inputs
+                .iter()
+                .map(|(.., range)| &self.bytes[range.clone()]),
+        );
+        let digests = (self.hash_many)(&inputs);
+        for ((index, tag, _), digest) in self.inputs.drain(..).zip(&digests) {
+            visit(index, Fingerprint::from_tagged_digest(tag, digest));
+        }
+        self.bytes.clear();
+    }
+}
+
 #[inline(always)]
 fn hash_details(domain: &'static str, salt: &[u8], transfer: &Transfer) -> Digest {
+    visit_details(transfer, |[header, reference, fields]| {
+        hash_short_input(domain, &[salt, header, reference, fields])
+    })
+}
+
+/// Calls `visit` with the parts of the hash input that follow the salt.
+#[inline(always)]
+fn visit_details<T>(transfer: &Transfer, visit: impl FnOnce([&[u8]; 3]) -> T) -> T {
     let reference = transfer.reference.as_bytes();
     let flags = u8::from(transfer.is_two_phase) | u8::from(transfer.has_customer_fields()) << 1;
     let [length_low, length_high] = (reference.len() as u16).to_le_bytes();
     let header = [flags, length_low, length_high];
     if transfer.has_customer_fields() {
         let details_hash = transfer.details.as_ref().map(|details| details.hash);
-        let fields = encode(&(details_hash, transfer.return_of));
-        return Hasher::new(domain)
-            .add_bytes(&[salt, &header, reference, &fields].concat())
-            .finish();
+        return visit([
+            &header,
+            reference,
+            &encode(&(details_hash, transfer.return_of)),
+        ]);
     }
-    hash_short_input(domain, &[salt, &header, reference])
+    visit([&header, reference, &[]])
+}
+
+#[cfg(test)]
+mod tests {
+    use sha2::{Digest as _, Sha256};
+
+    use super::*;
+    use crate::{Amount, BankId, Currency, ReasonCode, Return, Timestamp};
+
+    #[test]
+    fn a_batch_gives_each_transfer_the_fingerprint_that_it_has_alone() {
+        let mut batch = FingerprintBatch::new(|inputs| {
+            Vec::from_iter(
+                inputs
+                    .iter()
+                    .map(|input| Digest(Sha256::digest(input).into())),
+            )
+        });
+        for count in [300, 0, 7] {
+            let mut expected = Vec::new();
+            for index in 0..count {
+                let transfer = Transfer {
+                    reference: "é".repeat(index * 37 % 141).parse().unwrap(),
+                    is_two_phase: index % 3 == 0,
+                    return_of: (index % 5 == 0).then_some(Return {
+                        original_id: 8.into(),
+                        reason: ReasonCode::UNSPECIFIED,
+                    }),
+                    ..Transfer::new(1.into(), BankId(2), Amount(3), Currency::EUR, Timestamp(4))
+                };
+                let tag = ItemTag::new(&Digest([9; 32]), index as u16);
+                batch.add_transfer(index, &transfer, tag);
+                expected.push(Some(Fingerprint::compute_tagged(&transfer, tag)));
+            }
+            let mut fingerprints = vec![None; count];
+            batch.drain_fingerprints(|index, fingerprint| fingerprints[index] = Some(fingerprint));
+            assert_eq!(fingerprints, expected);
+        }
+    }
 }

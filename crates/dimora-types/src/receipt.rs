@@ -33,9 +33,9 @@ pub fn hash_outcome(request_digest: &Digest, lane: NodeId, outcome: &Outcome) ->
     hash_short_input(OUTCOME_DOMAIN, &[&buffer[..buffer.len() - unused_length]])
 }
 
-/// Returns [`hash_outcome`] of each request digest, lane and outcome.
-pub fn hash_outcomes<'a>(
-    outcomes: impl Iterator<Item = (&'a Digest, NodeId, &'a Outcome)>,
+/// Returns [`hash_outcome`] of each request digest, lane and outcome. `O` has the encoding of an [`Outcome`].
+pub fn hash_outcomes<'a, O: BorshSerialize + 'a>(
+    outcomes: impl Iterator<Item = (&'a Digest, NodeId, &'a O)>,
     hash_many: HashMany,
 ) -> Vec<Digest> {
     hash_values(OUTCOME_DOMAIN, outcomes, hash_many)

@@ -4,6 +4,7 @@ use dimora_types::{Block, Digest, Height, Outcome, Timestamp};
 
 use super::Execution;
 use crate::ledger::Ledger;
+use crate::packed_outcome::PackedOutcome;
 use crate::prepared::PreparedBlock;
 use crate::seal::{BlockResults, Deferred};
 use crate::store::LedgerStore;
@@ -28,7 +29,12 @@ impl Ledger {
         let prepared = PreparedBlock::new(block);
         let results = (self.apply_block(store, block, &prepared, |results, _| results)?).resolve();
         store.append_postings(&results.postings);
-        Ok(results.outcomes)
+        Ok(Vec::from_iter(
+            results
+                .outcomes
+                .into_iter()
+                .map(PackedOutcome::into_outcome),
+        ))
     }
 
     /// The part of [`Self::execute_block`] on which the next block depends. `prepared` must be that
@@ -56,7 +62,7 @@ impl Ledger {
         self.advance_time(block);
         // A block may name earlier rules than the ledger has reached.
         let corrected = (prepared.version != self.version)
-            .then(|| PreparedBlock::with_rules(block, self.version));
+            .then(|| PreparedBlock::with_rules(block, self.version, None));
         let prepared = corrected.as_ref().unwrap_or(prepared);
         let results = Execution::new(self, store, block.proposal.view.master, prepared)
             .execute_block(block, previous_time)

@@ -49,8 +49,8 @@ pub(super) fn estimate_window_start(transfer: &Transfer) -> Timestamp {
     }
 }
 
-pub(super) fn convert_outcome(outcome: &mut Outcome) {
-    match outcome {
+pub(super) fn convert_outcome(mut outcome: Outcome) -> Outcome {
+    match &mut outcome {
         Outcome::Transfers(results) => {
             (results.iter_mut()).for_each(|result| result.status = convert_status(result.status));
         }
@@ -60,6 +60,7 @@ pub(super) fn convert_outcome(outcome: &mut Outcome) {
         }
         _ => {}
     }
+    outcome
 }
 
 /// Returns the status of rule version 3 that calls for the same action.

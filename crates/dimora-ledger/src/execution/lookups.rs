@@ -6,6 +6,9 @@ use dimora_types::{
 };
 
 use super::Execution;
+use crate::prefetch::{
+    PREFETCH_DISTANCE, prefetch_later_elements, prefetch_request, prefetch_value,
+};
 use crate::prepared::{PreparedBlock, PreparedItem};
 use crate::store::{LedgerStore, derive_guard_key};
 
@@ -78,6 +81,27 @@ fn find_key_index(keys: &[TransferKey], start: u32, key: &TransferKey) -> Option
 }
 
 impl<S: LedgerStore> Execution<'_, S> {
+    #[inline(always)]
+    pub(super) fn prefetch_for_request(&self, request: &SignedRequest) {
+        prefetch_request(request);
+        if let Some(id) = request.submitter().as_bank()
+            && let Some(bank) = self.ledger.directory().get_bank(id)
+        {
+            prefetch_value(&bank.public_key);
+            self.ledger.books.prefetch_book(id);
+        }
+    }
+
+    /// `index` is that of the current transfer in its request.
+    #[inline(always)]
+    pub(super) fn prefetch_for_later_item(&self, index: u16) {
+        if let Some(item) = (self.cursor.items).get(usize::from(index) + PREFETCH_DISTANCE) {
+            prefetch_later_elements(item);
+            prefetch_later_elements(&self.cursor.prepared.keys[item.key_index as usize]);
+            self.ledger.books.prefetch_book(item.payee);
+        }
+    }
+
     #[inline(always)]
     pub(super) fn read_record(
         &mut self,

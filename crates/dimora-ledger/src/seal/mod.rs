@@ -10,15 +10,17 @@ mod step_queue;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::push_varints;
-use dimora_types::{BankId, Currency, Digest, Direction, LedgerEvent, Outcome, RuleVersion};
+use dimora_types::{BankId, Currency, Digest, LedgerEvent, RuleVersion};
 use pending_digests::PendingDigests;
 use smallvec::SmallVec;
 pub use step_queue::Deferred;
 pub(crate) use step_queue::StepQueue;
 
+use crate::account_order::AccountOrder;
 use crate::books::{Book, BookChanges, encode_accounts};
 use crate::digest_tree::DigestTree;
 use crate::history::{AccountHistory, HISTORY_CHUNK_ENTRY_COUNT, HistoryHasher};
+use crate::packed_outcome::PackedOutcome;
 use crate::postings::BlockPostings;
 use crate::state_hash::{PartDigests, StateHashInput};
 
@@ -26,7 +28,7 @@ use crate::state_hash::{PartDigests, StateHashInput};
 #[derive(Default)]
 pub struct BlockResults {
     /// One per request, in the block's order.
-    pub outcomes: Vec<Outcome>,
+    pub outcomes: Vec<PackedOutcome>,
     pub postings: BlockPostings,
     /// What the outcomes do not show, each with the index of the request that was executing.
     pub events: Vec<(u32, LedgerEvent)>,
@@ -36,7 +38,7 @@ pub struct BlockResults {
 struct History {
     /// The account's entry count at the upgrade to rule version 2.
     uncovered_count: u64,
-    hasher: HistoryHasher,
+    hash: Digest,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -73,6 +75,7 @@ impl Sealer {
         }
         self.pending.apply_changes(changes.pending);
         let version = input.version;
+        postings.account_order = AccountOrder::new(postings.list_rows());
         if version >= RuleVersion::V2 {
             self.hash_entries(postings);
         }
@@ -100,27 +103,25 @@ impl Sealer {
 
     /// The books of all entries in `postings` must have been set.
     fn hash_entries(&mut self, postings: &mut BlockPostings) {
-        let (mut buffer, mut start_hashes) = (Vec::new(), Vec::new());
-        for posting in postings.list_rows() {
-            for direction in [Direction::Debit, Direction::Credit] {
-                let Some(side) = posting.get_side(direction) else {
-                    continue;
-                };
-                let mut histories = self.books[side.bank.0 as usize - 1].histories.iter_mut();
-                let (_, history) = (histories.find(|it| it.0 == posting.currency))
-                    .expect("the posting has created the account");
+        let (mut hasher, mut start_hashes) = (HistoryHasher::default(), Vec::new());
+        for account in postings.list_accounts() {
+            let mut histories = self.books[account.bank.0 as usize - 1].histories.iter_mut();
+            let (_, history) = (histories.find(|it| it.0 == account.currency))
+                .expect("a posting has created the account");
+            hasher.restart(history.hash);
+            account.visit_sides::<true>(|posting, direction, side| {
                 if (side.sequence - 1).is_multiple_of(HISTORY_CHUNK_ENTRY_COUNT) {
-                    start_hashes.push(history.hasher.hash());
+                    start_hashes.push(hasher.hash());
                 }
                 let (position, content) = postings.describe_entry(posting, direction, side);
-                history.hasher.add_content(position, &content, &mut buffer);
-            }
+                hasher.add_content(position, &content);
+            });
+            history.hash = hasher.finish();
         }
         postings.start_hashes = start_hashes;
     }
 
-    /// Covers everything but the pending transfers. It also closes the open link of each account's
-    /// running hash.
+    /// Covers everything but the pending transfers.
     pub fn compute_accounts_digest(&mut self, version: RuleVersion) -> Digest {
         self.tree.compute_digest(self.books.len(), |index, buffer| {
             let book = &mut self.books[index];
@@ -155,7 +156,7 @@ impl Sealer {
                     RuleVersion::V1 => account.entry_count,
                     _ => history.uncovered_count,
                 },
-                hash: history.hasher.hash(),
+                hash: history.hash,
             })
         })
     }
@@ -165,9 +166,9 @@ impl SealedBook {
     fn update_hash_input(&mut self, version: RuleVersion) {
         let buffer = &mut self.hash_input;
         encode_accounts(&self.book.accounts, buffer);
-        for (_, history) in &mut self.histories {
+        for (_, history) in &self.histories {
             push_varints([history.uncovered_count], buffer);
-            buffer.extend_from_slice(&history.hasher.finish().0);
+            buffer.extend_from_slice(&history.hash.0);
         }
         buffer.push(self.book.quota.is_some().into());
         if let Some(quota) = &self.book.quota {

@@ -70,7 +70,8 @@ fn a_result_and_a_snapshot_keep_their_height_while_later_blocks_are_applied() {
     for Step { block, .. } in &steps {
         let prepared = PreparedBlock::new(block);
         let result = ledger.apply_block(&mut store, block, &prepared, |results, state_hash| {
-            (results.outcomes, state_hash)
+            let outcomes = results.outcomes.into_iter().map(|it| it.into_outcome());
+            (Vec::from_iter(outcomes), state_hash)
         });
         results.push((result.unwrap(), ledger.capture_snapshot()));
     }

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use dimora_types::{Outcome, Timestamp, TransferRates, TransferStatus};
+use dimora_storage::PackedOutcome;
+use dimora_types::{Timestamp, TransferRates, TransferStatus};
 
 const RATE_WINDOW_S: u64 = 2;
 const RATE_WINDOW: Duration = Duration::from_secs(RATE_WINDOW_S);
@@ -45,7 +46,7 @@ pub struct Activity {
 
 impl TransferCounts {
     pub fn from_outcomes<'a>(
-        outcomes: impl Iterator<Item = &'a Outcome>,
+        outcomes: impl Iterator<Item = &'a PackedOutcome>,
         expired_count: u64,
     ) -> Self {
         let mut counts = Self {
@@ -53,7 +54,7 @@ impl TransferCounts {
             ..Self::default()
         };
         for outcome in outcomes {
-            let Outcome::Transfers(results) = outcome else {
+            let Some(results) = outcome.get_results() else {
                 continue;
             };
             for result in results {
@@ -153,6 +154,7 @@ impl Activity {
 
 #[cfg(test)]
 mod tests {
+    use dimora_types::Outcome;
     use dimora_types::TransferResult;
 
     use super::*;
@@ -165,7 +167,7 @@ mod tests {
             is_replay: false,
         };
         let outcome = Outcome::Transfers(vec![result; transfer_count]);
-        TransferCounts::from_outcomes([outcome].iter(), 0)
+        TransferCounts::from_outcomes([outcome.into()].iter(), 0)
     }
 
     #[test]

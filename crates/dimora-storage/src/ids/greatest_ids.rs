@@ -1,6 +1,7 @@
 //! Each payer's greatest id. A greater one is new, whatever ids other payers have sent.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_ledger::prefetch::prefetch_value;
 use dimora_types::{BankId, TransferKey};
 
 use super::key::get_id_time;
@@ -21,6 +22,13 @@ impl GreatestIds {
     pub fn is_exceeded_by(&self, key: &TransferKey) -> bool {
         let greatest = self.0.get(key.payer.0 as usize);
         greatest.is_none_or(|ids| ids[select_kind(key)] < u128::from_be_bytes(key.id.0))
+    }
+
+    #[inline]
+    pub fn prefetch_payer(&self, payer: BankId) {
+        self.0
+            .get(payer.0 as usize)
+            .inspect(|ids| prefetch_value(*ids));
     }
 
     /// Returns the time in the greatest time-ordered id of `payer`, or 0.

@@ -1,15 +1,16 @@
 //! Searches the hashed runs, which index the ids without a time, through their resident filters.
 
-use std::hint::black_box;
 use std::sync::Arc;
+
+use dimora_ledger::prefetch::prefetch_lines;
 
 use super::entry::{IdEntry, IdHash};
 use super::merge::{is_recent, list_covers};
 use crate::error::Result;
 use crate::index::{FilterMask, Run, Shard};
 
-/// Each filter is tested for this many keys at once, so that their cache misses overlap.
-const GROUP_SIZE: usize = 64;
+/// The filters' cache lines for this many keys are prefetched at once, and fit in the first-level cache.
+const GROUP_SIZE: usize = 32;
 
 pub(super) struct HashedView {
     pub runs: Arc<Vec<Run>>,
@@ -52,26 +53,27 @@ impl HashedView {
     /// Tests the filters of the runs beyond `cover`. It reads no file.
     pub fn test_filters(
         &self,
-        hashes: &[(usize, IdHash)],
+        mut hashes: Vec<(usize, IdHash)>,
         cover: Option<u64>,
     ) -> Vec<FilterMatch<'_>> {
         let (mut matches, mut masks, mut lookups) = (Vec::new(), Vec::new(), Vec::new());
         let is_newer = |run: &&Run| Some(run.descriptor.retain_until) > cover;
+        let recent_runs = Vec::from_iter(self.list_runs(&self.recent_indexes).filter(is_newer));
+        // The high bits select the shard and the part of each filter, so a group touches few memory pages.
+        if hashes.len() > GROUP_SIZE {
+            radsort::sort_by_key(&mut hashes, |(_, hash)| (hash.to_high_bits() >> 56) as u8);
+        }
         for group in hashes.chunks(GROUP_SIZE) {
-            masks.clear();
-            masks.extend(
-                group
-                    .iter()
-                    .map(|(_, hash)| FilterMask::new(hash.expand_bits())),
-            );
-            for run in self.list_runs(&self.recent_indexes).filter(is_newer) {
-                self.test_recent_run(run, group, &masks, &mut matches);
+            for filter in recent_runs.iter().map(|run| run.get_bloom_filter()) {
+                for (_, hash) in group {
+                    prefetch_lines::<1, _>(filter.get_bucket(hash.expand_bits()));
+                }
             }
-            lookups.clear();
             for &(key_index, hash) in group {
                 let indexes = &self.shard_indexes[self.select_shard(hash)];
                 for run in self.list_runs(indexes).filter(is_newer) {
                     let lookup = run.prepare_ribbon_lookup(hash.expand_bits());
+                    lookup.prefetch_blocks();
                     lookups.push((
                         lookup,
                         FilterMatch {
@@ -82,8 +84,15 @@ impl HashedView {
                     ));
                 }
             }
-            let bytes = lookups.iter().map(|(lookup, _)| lookup.load_cache_lines());
-            black_box(bytes.fold(0, |bits, byte| bits ^ byte));
+            masks.clear();
+            masks.extend(
+                group
+                    .iter()
+                    .map(|(_, hash)| FilterMask::new(hash.expand_bits())),
+            );
+            for run in &recent_runs {
+                self.test_recent_run(run, group, &masks, &mut matches);
+            }
             let passed = lookups.drain(..).filter(|(lookup, _)| lookup.is_match());
             matches.extend(passed.map(|(_, filter_match)| filter_match));
         }
@@ -98,11 +107,6 @@ impl HashedView {
         matches: &mut Vec<FilterMatch<'a>>,
     ) {
         let filter = run.get_bloom_filter();
-        // A test has too many instructions for the processor to start many loads, and this loop has few.
-        let bytes = group
-            .iter()
-            .map(|(_, hash)| filter.get_bucket(hash.expand_bits())[0]);
-        black_box(bytes.fold(0, |bits, byte| bits ^ byte));
         for (&(key_index, hash), mask) in group.iter().zip(masks) {
             if filter.may_contain(hash.expand_bits(), mask)
                 && run.descriptor.retain_until > self.covers[self.select_shard(hash)]

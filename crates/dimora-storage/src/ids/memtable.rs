@@ -67,10 +67,9 @@ impl Memtable {
         }
     }
 
-    /// Loads the first slot of each key, so that the cache misses overlap.
-    pub fn prefetch_slots(&self, keys: impl Iterator<Item = IndexKey>) {
-        let slots = keys.map(|key| self.select_table(key).load_first_slot(key.hash));
-        std::hint::black_box(slots.fold(0, |bits, slot| bits | slot));
+    #[inline(always)]
+    pub fn prefetch_slots(&self, key: IndexKey) {
+        self.select_table(key).prefetch_cluster(key.hash);
     }
 
     /// Returns the pages of the entries that have the hash of `key`.

@@ -90,22 +90,35 @@ pub(crate) struct IdIndex {
 
 impl IdIndex {
     /// `key_index` is that of `key` in the keys of [`Self::begin_block`], if it is there.
-    #[inline]
+    #[inline(always)]
     pub fn get_record(
         &mut self,
         key: &TransferKey,
         key_index: Option<u32>,
     ) -> Result<Option<StoredRecord>> {
-        let memtables = [&self.active].into_iter().chain(self.frozen.as_deref());
+        self.greatest_ids.prefetch_payer(key.payer);
+        let frozen = self.frozen.as_deref();
         let probe = match key_index {
-            Some(index) => self.probed.get_probe(index as usize, memtables.clone()),
+            Some(index) => self.probed.get_probe(index as usize, &self.active, frozen),
             None => Probe {
                 key: IndexKey::compute(&self.hasher, key),
                 result: ProbeResult::Unknown,
             },
         };
         self.last_lookup = Some((*key, probe.key));
-        for memtable in memtables {
+        let lacks_hash = |memtable: &Memtable| memtable.list_pages(probe.key).next().is_none();
+        if probe.result == ProbeResult::Absent
+            && lacks_hash(&self.active)
+            && frozen.is_none_or(lacks_hash)
+        {
+            return Ok(None);
+        }
+        self.search_record(key, probe)
+    }
+
+    #[inline(never)]
+    fn search_record(&mut self, key: &TransferKey, probe: Probe) -> Result<Option<StoredRecord>> {
+        for memtable in [&self.active].into_iter().chain(self.frozen.as_deref()) {
             let page_numbers = memtable.list_pages(probe.key);
             if let Some(record) = search_pages(&mut self.pages, &self.hasher, page_numbers, key)? {
                 return Ok(Some(record));

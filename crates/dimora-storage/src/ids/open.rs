@@ -102,7 +102,7 @@ impl IdIndex {
         let keys = keys.ok_or_else(|| self.pages.report_damage(number))?;
         let compute_key = |key| IndexKey::compute(&self.hasher, key);
         let index_keys = Vec::from_iter(keys.iter().map(compute_key));
-        self.active.prefetch_slots(index_keys.iter().copied());
+        (index_keys.iter()).for_each(|key| self.active.prefetch_slots(*key));
         for (key, index_key) in keys.iter().zip(index_keys) {
             self.add_entry(key, index_key, number, generation_start);
         }

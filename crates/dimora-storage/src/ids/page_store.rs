@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use dimora_ledger::prefetch::prefetch_spare_capacity;
 use dimora_ledger::{
     Generation, ID_PAGE_BYTES, IdLog, Ledger, NO_BANK, PageRecords, RecordLocation, decode_id_page,
     find_id_record,
@@ -141,6 +142,7 @@ impl PageStore {
         self.open_page(location.page_number);
         self.cached_page_number
             .take_if(|number| *number == location.page_number);
+        prefetch_spare_capacity(&self.active.bytes);
         self.active.bytes.extend_from_slice(location.bytes);
     }
 

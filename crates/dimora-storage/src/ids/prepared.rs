@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use dimora_ledger::StoredRecord;
+use dimora_ledger::prefetch::{PREFETCH_DISTANCE, prefetch_later_elements};
 use dimora_types::{TransferKey, TransferRecord};
 use parking_lot::RwLock;
 
@@ -19,8 +20,8 @@ use super::read_cost::ReadCost;
 use super::view::{Candidate, IdView};
 use crate::error::Result;
 
-/// Memtable slots are loaded in groups, because those of a whole block may exceed the cache.
-const PREFETCH_COUNT: usize = 64;
+/// Memtable slots are prefetched in groups. A prefetch waits for its page walk, and only adjacent walks overlap.
+const PREFETCH_GROUP_SIZE: usize = 32;
 
 /// Probes the runs that an index had at one moment, on any thread.
 #[derive(Clone)]
@@ -213,19 +214,31 @@ impl ProbedKeys {
         Ok(())
     }
 
-    /// Returns the probe of the key at `index`.
-    #[inline]
-    pub(super) fn get_probe<'a>(
+    /// Returns the probe of the key at `index`, and prefetches the slots of later keys.
+    #[inline(always)]
+    pub(super) fn get_probe(
         &mut self,
         index: usize,
-        memtables: impl Iterator<Item = &'a Memtable>,
+        active: &Memtable,
+        frozen: Option<&Memtable>,
     ) -> Probe {
-        if index >= self.prefetched_count {
-            self.prefetched_count = self.probes.len().min(index + PREFETCH_COUNT);
-            let group = &self.probes[index..self.prefetched_count];
-            memtables.for_each(|table| table.prefetch_slots(group.iter().map(|it| it.key)));
+        if index + PREFETCH_DISTANCE >= self.prefetched_count {
+            self.prefetch_slots(index, [Some(active), frozen]);
         }
         self.probes[index]
+    }
+
+    #[inline(never)]
+    fn prefetch_slots(&mut self, index: usize, memtables: [Option<&Memtable>; 2]) {
+        let start = self.prefetched_count.max(index);
+        self.prefetched_count = start + PREFETCH_GROUP_SIZE;
+        let group = self.probes.iter().skip(start).take(PREFETCH_GROUP_SIZE);
+        for memtable in memtables.into_iter().flatten() {
+            for probe in group.clone() {
+                prefetch_later_elements(probe);
+                memtable.prefetch_slots(probe.key);
+            }
+        }
     }
 
     /// `index` is that of a [`ProbeResult::Found`].

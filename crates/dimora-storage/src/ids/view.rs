@@ -102,7 +102,7 @@ impl IdView {
         Search {
             view: self,
             cover,
-            filter_matches: self.hashed.test_filters(&hashes, cover),
+            filter_matches: self.hashed.test_filters(hashes, cover),
             tree_keys,
         }
     }

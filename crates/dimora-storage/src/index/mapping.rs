@@ -1,4 +1,4 @@
-//! Memory for a large filter. It returns to the kernel when it is dropped, which the allocator's would
+//! Zeroed memory for a large filter or table. It returns to the kernel when it is dropped, which the allocator's would
 //! not, and it uses huge pages, because a lookup of a small page nearly always misses the TLB.
 
 use std::io;
@@ -9,7 +9,7 @@ use memmap2::MmapMut;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 
-pub(super) struct Mapping {
+pub(crate) struct Mapping {
     memory: MmapMut,
     /// Starts in the first cache line of a huge page. The rest of `memory` is never touched, and so never resident.
     range: Range<usize>,
@@ -47,6 +47,7 @@ impl Deref for Mapping {
 }
 
 impl DerefMut for Mapping {
+    #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.memory[self.range.clone()]
     }

@@ -30,6 +30,7 @@ use entry::Entry;
 pub(crate) use entry::{Key, KeyHasher};
 pub(crate) use flush::IndexFlush;
 use key_value_merge::{KeyValueFormat, MergeDamage, plan_merge};
+pub(crate) use mapping::Mapping;
 use memtable::Memtable;
 pub(crate) use merge::{EntryFormat, MergePlan, RunMerger};
 use parking_lot::Mutex;

@@ -6,6 +6,8 @@
 //!
 //! The filter is a sequence of blocks of 64 slots, and a block is one word per column.
 
+use dimora_ledger::prefetch::prefetch_lines;
+
 const BLOCK_SLOT_COUNT: usize = u64::BITS as usize;
 
 /// A lookup reads two adjacent blocks.
@@ -110,11 +112,10 @@ impl<'a> RibbonLookup<'a> {
         }
     }
 
-    /// Reads each cache line of the blocks. With all columns, a block is exactly one.
+    /// With all columns, a block is exactly one cache line.
     #[inline]
-    pub fn load_cache_lines(&self) -> u8 {
-        let bytes = self.words.as_flattened();
-        bytes[0] ^ bytes[bytes.len() / 2] ^ bytes[bytes.len() - 1]
+    pub fn prefetch_blocks(&self) {
+        prefetch_lines::<2, _>(self.words);
     }
 
     #[inline]

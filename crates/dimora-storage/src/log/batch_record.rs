@@ -15,10 +15,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dimora_ledger::prefetch::{PREFETCH_DISTANCE, prefetch_request};
 use dimora_types::varint::{read_varint, write_varint};
 use dimora_types::{
     Batch, NodeId, RequestList, RequestParts, Signature, SignedBatch, SignedRequest,
-    StoredTransfers, Timestamp, Tip,
+    StoredTransfers, Submitter, Timestamp, Tip,
 };
 use foldhash::HashMap;
 
@@ -49,7 +50,8 @@ pub(crate) enum BatchForm {
 /// Adds batch records to one segment.
 #[derive(Default)]
 pub(crate) struct BatchEncoder {
-    sender_offsets: HashMap<Box<[u8]>, u64>,
+    /// By the two halves of the public key, and the submitter.
+    sender_offsets: HashMap<([u128; 2], Submitter), u64>,
 }
 
 struct BatchRecord<'a> {
@@ -66,7 +68,11 @@ impl BatchEncoder {
         batch: &SignedBatch,
         form: BatchForm,
     ) -> u64 {
-        let senders = batch.requests().iter().map(|it| it.split_body().0);
+        let mut later_requests = batch.requests().iter().skip(PREFETCH_DISTANCE);
+        let sender_offsets = batch.requests().iter().map(|request| {
+            later_requests.next().inspect(|it| prefetch_request(it));
+            self.ensure_sender(commits, request)
+        });
         let record = BatchRecord {
             batch,
             flags: match form {
@@ -75,7 +81,7 @@ impl BatchEncoder {
                     FLAG_PARENT * u8::from(implied_parent != Some(batch.parent()))
                 }
             },
-            sender_offsets: senders.map(|it| self.ensure_sender(commits, it)).collect(),
+            sender_offsets: sender_offsets.collect(),
         };
         let Some(table_bytes) = compute_table_bytes(batch) else {
             return commits.add_record(RecordKind::Batch, &record);
@@ -85,14 +91,22 @@ impl BatchEncoder {
         commits.add_record(RecordKind::Batch, &RawBytes(&payload))
     }
 
-    fn ensure_sender(&mut self, commits: &mut CommitWriter, sender: &[u8]) -> u64 {
-        self.sender_offsets.get(sender).copied().unwrap_or_else(|| {
-            let offset = commits.add_record(RecordKind::Sender, &RawBytes(sender));
-            if self.sender_offsets.len() < MAX_SHARED_SENDER_COUNT {
-                self.sender_offsets.insert(sender.into(), offset);
-            }
-            offset
-        })
+    fn ensure_sender(&mut self, commits: &mut CommitWriter, request: &SignedRequest) -> u64 {
+        let public_key = request.public_key();
+        let halves =
+            std::array::from_fn(|index| u128::from_ne_bytes(public_key.0.as_chunks().0[index]));
+        let sender = (halves, request.submitter());
+        self.sender_offsets
+            .get(&sender)
+            .copied()
+            .unwrap_or_else(|| {
+                let offset =
+                    commits.add_record(RecordKind::Sender, &RawBytes(request.split_body().0));
+                if self.sender_offsets.len() < MAX_SHARED_SENDER_COUNT {
+                    self.sender_offsets.insert(sender, offset);
+                }
+                offset
+            })
     }
 }
 

@@ -27,12 +27,13 @@ impl BlockRecord {
         let header = &executed.header;
         let settled = TransferResult::new(TransferStatus::Settled, header.height);
         let outcomes = (0..).zip(&executed.outcomes).filter_map(|(index, item)| {
-            let stored = match &item.outcome {
-                Outcome::Transfers(results) if results.iter().all(|it| *it == settled) => {
-                    return None;
+            let stored = match item.outcome.get_results() {
+                Some(results) if results.iter().all(|it| *it == settled) => return None,
+                Some(results) => StoredOutcome::Transfers(Outcome::Transfers(results.to_vec())),
+                None => {
+                    let outcome = item.outcome.to_outcome();
+                    StoredOutcome::Leaf(hash_outcome(&item.request_digest, item.lane, &outcome))
                 }
-                Outcome::Transfers(_) => StoredOutcome::Transfers(item.outcome.clone()),
-                other => StoredOutcome::Leaf(hash_outcome(&item.request_digest, item.lane, other)),
             };
             Some((index, stored))
         });

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshSerialize;
+use dimora_ledger::prefetch::prefetch_lines;
 use dimora_ledger::{BlockPostings, Ledger};
-use dimora_types::{BankId, Currency, Direction, Height};
+use dimora_types::{BankId, Currency, Height};
 use parking_lot::Mutex;
 
 use super::history_checkpoint::HistoryCheckpoint;
@@ -243,57 +244,46 @@ impl History {
     fn apply_postings(&mut self, postings: &BlockPostings) {
         let (height, time) = (postings.height, postings.time);
         let mut start_hashes = postings.start_hashes.iter();
-        for posting in postings.list_rows() {
-            for direction in [Direction::Debit, Direction::Credit] {
-                let Some(side) = posting.get_side(direction) else {
-                    continue;
-                };
+        // These loads are independent, so their cache misses overlap.
+        for account in postings.list_accounts() {
+            let bytes = &ensure_tail(&mut self.tails, account.bank, account.currency).bytes;
+            prefetch_lines::<1, _>(&bytes[bytes.len()..]);
+        }
+        for account in postings.list_accounts() {
+            let (bank, currency) = (account.bank, account.currency);
+            // The sequence numbers of an account's sides are consecutive.
+            let previous_count = account.get_first_sequence() - 1;
+            if previous_count > self.get_entry_count(bank, currency) {
+                self.skip_entries(bank, currency, previous_count, height);
+            }
+            let tail = ensure_tail(&mut self.tails, bank, currency);
+            account.visit_sides::<false>(|posting, direction, side| {
                 let starts_chunk = (side.sequence - 1).is_multiple_of(CHUNK_ENTRY_COUNT);
                 let start_hash = starts_chunk.then(|| start_hashes.next()).flatten();
-                self.update_tail(side.bank, posting.currency, side.sequence, height, |tail| {
-                    if let Some(hash) = start_hash {
-                        tail.append_start_hash(hash);
-                    }
-                    if let Some(source) = posting.source {
-                        let content = EntryContent {
-                            kind: posting.kind,
-                            direction,
-                            height,
-                            time,
-                            balance: side.balance,
-                        };
-                        tail.append_pointer(side.sequence, &content, source);
-                    } else if let Some((_, entry)) = postings.build_entry(posting, direction) {
-                        tail.append_whole_entry(&entry);
-                    }
-                });
-            }
-        }
-    }
-
-    /// Calls `append_entry` on the account's tail, and moves a complete chunk to the index.
-    #[inline]
-    fn update_tail(
-        &mut self,
-        bank: BankId,
-        currency: Currency,
-        sequence: u64,
-        height: Height,
-        append_entry: impl FnOnce(&mut AccountTail),
-    ) {
-        let mut tail = ensure_tail(&mut self.tails, bank, currency);
-        if sequence <= tail.entry_count {
-            return;
-        }
-        if sequence - 1 > tail.entry_count {
-            self.skip_entries(bank, currency, sequence - 1, height);
-            tail = ensure_tail(&mut self.tails, bank, currency);
-        }
-        append_entry(tail);
-        if tail.entry_count.is_multiple_of(CHUNK_ENTRY_COUNT) {
-            let key = encode_key(bank, currency, tail.entry_count / CHUNK_ENTRY_COUNT - 1);
-            self.index.insert(&key, &tail.bytes, height);
-            tail.start_chunk();
+                if side.sequence <= tail.entry_count {
+                    return;
+                }
+                if let Some(hash) = start_hash {
+                    tail.append_start_hash(hash);
+                }
+                if let Some(source) = posting.source {
+                    let content = EntryContent {
+                        kind: posting.kind,
+                        direction,
+                        height,
+                        time,
+                        balance: side.balance,
+                    };
+                    tail.append_pointer(side.sequence, &content, source);
+                } else if let Some((_, entry)) = postings.build_entry(posting, direction) {
+                    tail.append_whole_entry(&entry);
+                }
+                if tail.entry_count.is_multiple_of(CHUNK_ENTRY_COUNT) {
+                    let key = encode_key(bank, currency, tail.entry_count / CHUNK_ENTRY_COUNT - 1);
+                    self.index.insert(&key, &tail.bytes, height);
+                    tail.start_chunk();
+                }
+            });
         }
     }
 

@@ -164,7 +164,7 @@ impl AccountTail {
             .expect("writing to a Vec cannot fail");
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn append_pointer(
         &mut self,
         sequence: u64,

@@ -253,7 +253,7 @@ impl LedgerStore for StateAccess<'_> {
         self.ids.window.get_earlier_record(key, end_page_number)
     }
 
-    #[inline]
+    #[inline(always)]
     fn put_record(&mut self, key: TransferKey, _: TransferRecord, location: RecordLocation<'_>) {
         self.ids.window.put_record(&key, location);
     }

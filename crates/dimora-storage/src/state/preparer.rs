@@ -7,6 +7,7 @@ use dimora_types::{Block, IdLogKind, SignedRequest, TransferKey};
 use parking_lot::Mutex;
 
 use super::id_logs::PerLog;
+use crate::executed_block::hash_many;
 use crate::ids::{IdProber, ProbedKeys};
 
 /// A request is prefetched if its reads exceed what its bank may cause in a second.
@@ -34,7 +35,7 @@ impl Preparation {
     pub(crate) fn new(block: &Block) -> Self {
         Self {
             block: block.clone(),
-            prepared: PreparedBlock::new(block),
+            prepared: PreparedBlock::with_batched_hashes(block, hash_many),
             operation_count: block
                 .requests()
                 .map(|it| it.item_count().max(1) as u64)

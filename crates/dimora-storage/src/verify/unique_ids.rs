@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    Block, ClusterFile, IdLogKind, Outcome, Timestamp, Transfer, TransferKey, convert_to_ms, decode,
+    Block, ClusterFile, IdLogKind, Timestamp, Transfer, TransferKey, convert_to_ms, decode,
 };
 
 use super::VerifyError;
@@ -57,8 +57,8 @@ impl UniqueIdChecker {
         executed: &ExecutedBlock,
     ) -> Result<(), VerifyError> {
         for (request, result) in block.requests().zip(&executed.outcomes) {
-            let (Some(payer), Outcome::Transfers(results)) =
-                (request.submitter().as_bank(), &result.outcome)
+            let (Some(payer), Some(results)) =
+                (request.submitter().as_bank(), result.outcome.get_results())
             else {
                 continue;
             };

@@ -207,7 +207,7 @@ fn an_announced_block_finds_the_ids_of_the_block_before_it() {
             let mut preparation = preparations.pop_front().unwrap();
             let executed = executor.apply_block(&mut preparation).unwrap().resolve();
             executor.finish_block().unwrap();
-            let Outcome::Transfers(results) = &executed.outcomes[0].outcome else {
+            let Some(results) = executed.outcomes[0].outcome.get_results() else {
                 panic!("block {} failed", block.height());
             };
             let duplicate_count = results.iter().filter(|it| it.is_duplicate).count();

@@ -71,7 +71,7 @@ impl Window {
             blocks: vec![block.clone()],
             ..GroupCommit::default()
         })?;
-        let count_new = |request: &RequestOutcome| match &request.outcome {
+        let count_new = |request: &RequestOutcome| match &*request.outcome.to_outcome() {
             Outcome::Transfers(results) => results.iter().filter(|it| !it.is_duplicate).count(),
             outcome => panic!("unexpected outcome {outcome:?}"),
         };

@@ -93,7 +93,7 @@ impl Fixture {
         })?;
         let executed = store.executor.execute(&block)?;
         store.executor.finish_block()?;
-        let count_new = |request: &RequestOutcome| match &request.outcome {
+        let count_new = |request: &RequestOutcome| match &*request.outcome.to_outcome() {
             Outcome::Transfers(results) => results.iter().filter(|it| !it.is_duplicate).count(),
             outcome => panic!("unexpected outcome {outcome:?}"),
         };
