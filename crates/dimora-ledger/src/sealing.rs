@@ -67,6 +67,7 @@ impl Ledger {
         if self.version >= RuleVersion::V5 {
             bytes.extend(encode(&(
                 self.id_log.describe_regular_times(),
+                self.books.pending.watermarks(),
                 self.future_times.compute_digest("dimora/future-times/1"),
             )));
         }

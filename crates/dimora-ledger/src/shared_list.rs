@@ -43,7 +43,7 @@ impl<T: Clone> SharedList<T> {
     }
 
     /// Returns the previous element at `index`, which must exist.
-    pub fn replace(&mut self, index: usize, element: T) -> T {
+    fn replace(&mut self, index: usize, element: T) -> T {
         let chunk = Arc::make_mut(&mut self.chunks[index / CHUNK_LENGTH]);
         std::mem::replace(&mut chunk[index % CHUNK_LENGTH], element)
     }

@@ -1,9 +1,14 @@
 //! The pending transfers by payer and expiry.
 //!
-//! Invariant: no transfer of a payer expires before that payer's element of `bounds`. A removal leaves
+//! A transfer is *marked* if it has expired for good and awaits its release. That is so exactly if its uncorrected
+//! expiry is at most the watermark of its group, so marking rewrites and hashes no transfer. No new transfer is
+//! marked, because ledger time never falls within a segment, and the current segment has no correction.
+//!
+//! Invariant: no unmarked transfer of a payer expires before that payer's element of `bounds`. A removal leaves
 //! the bound too early, and it is raised only when ledger time reaches it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use dimora_types::{BankId, Timestamp, TransferKey};
 
@@ -19,6 +24,9 @@ struct ExpiryGroup {
     has_signed_expiry: bool,
 }
 
+/// By segment and `has_signed_expiry`. They are part of the state from rule version 5 on, and empty before.
+pub(crate) type Watermarks = BTreeMap<(SegmentId, bool), Timestamp>;
+
 /// An expiry, and the high and the low half of an id. They sort like the id's bytes, and compare faster.
 type Expiry = (Timestamp, u64, u64);
 
@@ -27,7 +35,7 @@ struct PayerExpiries {
     /// The uncorrected expiries. A group that has become empty stays until the bound is raised.
     /// A forged snapshot can have a group per transfer, so no insertion or removal may scan them (T4).
     groups: BTreeMap<ExpiryGroup, BTreeSet<Expiry>>,
-    /// The transfers in `groups`.
+    /// The unmarked transfers in `groups`.
     count: usize,
     /// The payer's element of [`Expiries::bounds`].
     bound: Option<Timestamp>,
@@ -40,6 +48,10 @@ pub(super) struct Expiries {
     /// A copy of the timeline's corrections, in milliseconds.
     corrections: BTreeMap<SegmentId, i64>,
     bounds: BTreeSet<(Timestamp, BankId)>,
+    pub watermarks: Watermarks,
+    /// The number of marked transfers of each payer that has one, and their sum.
+    marked_counts: BTreeMap<BankId, usize>,
+    marked_count: usize,
 }
 
 fn describe_expiry(pending: &PendingTransfer) -> (ExpiryGroup, Expiry) {
@@ -63,19 +75,56 @@ impl Expiries {
         (self.payers.get(payer.0 as usize)).map_or(0, |it| it.count)
     }
 
+    pub fn marked_count(&self) -> usize {
+        self.marked_count
+    }
+
+    #[inline]
+    pub fn is_marked(&self, pending: &PendingTransfer) -> bool {
+        self.get_watermark(describe_expiry(pending).0) >= Some(pending.expires_at)
+    }
+
+    #[inline]
+    fn get_watermark(&self, group: ExpiryGroup) -> Option<Timestamp> {
+        (self
+            .watermarks
+            .get(&(group.segment, group.has_signed_expiry)))
+        .copied()
+    }
+
+    /// `expiries` are those of one payer in `group`.
+    fn list_unmarked<'a>(
+        &self,
+        group: ExpiryGroup,
+        expiries: &'a BTreeSet<Expiry>,
+    ) -> impl Iterator<Item = &'a Expiry> + use<'a> {
+        let last_marked = self
+            .get_watermark(group)
+            .map(|time| (time, u64::MAX, u64::MAX));
+        expiries.range((
+            last_marked.map_or(Bound::Unbounded, Bound::Excluded),
+            Bound::Unbounded,
+        ))
+    }
+
+    fn add_marked(&mut self, payer: BankId, count: usize) {
+        *self.marked_counts.entry(payer).or_default() += count;
+        self.marked_count += count;
+    }
+
     /// `payer` must be registered.
     pub fn insert(&mut self, payer: BankId, pending: &PendingTransfer) {
         if self.payers.len() <= payer.0 as usize {
             (self.payers).resize_with(payer.0 as usize + 1, PayerExpiries::default);
         }
         let (group, expiry) = describe_expiry(pending);
-        let time = self.compute_expiry(pending);
-        let PayerExpiries {
-            groups,
-            count,
-            bound,
-        } = &mut self.payers[payer.0 as usize];
+        let groups = &mut self.payers[payer.0 as usize].groups;
         groups.entry(group).or_default().insert(expiry);
+        if self.is_marked(pending) {
+            return self.add_marked(payer, 1);
+        }
+        let time = self.compute_expiry(pending);
+        let PayerExpiries { count, bound, .. } = &mut self.payers[payer.0 as usize];
         *count += 1;
         if bound.is_none_or(|bound| time < bound) {
             self.set_bound(payer, Some(time));
@@ -83,13 +132,22 @@ impl Expiries {
     }
 
     pub fn remove(&mut self, payer: BankId, pending: &PendingTransfer) {
+        const INSERTED: &str = "the transfer was inserted";
         let (group, expiry) = describe_expiry(pending);
-        let PayerExpiries { groups, count, .. } = &mut self.payers[payer.0 as usize];
-        (groups.get_mut(&group).expect("the transfer was inserted")).remove(&expiry);
-        *count -= 1;
+        let groups = &mut self.payers[payer.0 as usize].groups;
+        groups.get_mut(&group).expect(INSERTED).remove(&expiry);
+        if !self.is_marked(pending) {
+            self.payers[payer.0 as usize].count -= 1;
+            return;
+        }
+        self.marked_count -= 1;
+        match self.marked_counts.get_mut(&payer).expect(INSERTED) {
+            1 => _ = self.marked_counts.remove(&payer),
+            count => *count -= 1,
+        }
     }
 
-    /// Returns the oldest transfer of each payer that has expired at `time`, oldest first.
+    /// Returns the oldest unmarked transfer of each payer that has expired at `time`, oldest first.
     pub fn list_next_expired(&mut self, time: Timestamp) -> Vec<TransferKey> {
         let reached = self.bounds.iter().take_while(|(bound, _)| *bound <= time);
         let payers: Vec<_> = reached.map(|(_, payer)| *payer).collect();
@@ -99,17 +157,44 @@ impl Expiries {
         expired.into_iter().map(|(_, key)| key).collect()
     }
 
-    /// Returns all transfers that have expired at `time`, in an order that is no part of the state.
-    pub fn list_all_expired(&self, time: Timestamp) -> Vec<TransferKey> {
-        let mut keys = Vec::new();
+    /// Marks all transfers that have expired at `time`. Returns the newly marked ones, those of one payer adjacent,
+    /// in an order that is no part of the state.
+    pub fn mark_expired(&mut self, time: Timestamp) -> Vec<TransferKey> {
+        let (mut keys, mut watermarks) = (Vec::new(), self.watermarks.clone());
         for &(_, payer) in self.bounds.iter().take_while(|(bound, _)| *bound <= time) {
-            for (group, expiries) in &self.payers[payer.0 as usize].groups {
-                let expired =
-                    (expiries.iter()).take_while(|it| self.correct_expiry(*group, it.0) <= time);
-                keys.extend(expired.map(|expiry| build_key(payer, expiry)));
+            for (&group, expiries) in &self.payers[payer.0 as usize].groups {
+                let unmarked = self.list_unmarked(group, expiries);
+                let expired = unmarked.take_while(|it| self.correct_expiry(group, it.0) <= time);
+                if let Some(last) = expired.inspect(|it| keys.push(build_key(payer, it))).last() {
+                    let watermark = watermarks
+                        .entry((group.segment, group.has_signed_expiry))
+                        .or_default();
+                    *watermark = last.0.max(*watermark);
+                }
             }
         }
+        self.watermarks = watermarks;
+        for payer_keys in keys.chunk_by(|left, right| left.payer == right.payer) {
+            let payer = payer_keys[0].payer;
+            self.payers[payer.0 as usize].count -= payer_keys.len();
+            self.add_marked(payer, payer_keys.len());
+        }
         keys
+    }
+
+    /// Returns the first marked transfer of the first payer after `previous_payer` in cyclic order.
+    pub fn find_marked(&self, previous_payer: BankId) -> Option<TransferKey> {
+        let later_payer = self
+            .marked_counts
+            .range(BankId(previous_payer.0 + 1)..)
+            .next();
+        let (&payer, _) = later_payer.or(self.marked_counts.first_key_value())?;
+        (self.payers[payer.0 as usize].groups.iter()).find_map(|(group, expiries)| {
+            let first = expiries
+                .first()
+                .filter(|it| self.get_watermark(*group) >= Some(it.0));
+            first.map(|expiry| build_key(payer, expiry))
+        })
     }
 
     /// Returns the current ledger time at which `pending` expires.
@@ -138,12 +223,12 @@ impl Expiries {
         Timestamp(expires_at.0.saturating_add_signed(correction_ms))
     }
 
-    /// Makes the bound of `payer` exact. Returns the expiry and the key of its first transfer.
+    /// Makes the bound of `payer` exact. Returns the expiry and the key of its first unmarked transfer.
     fn update_bound(&mut self, payer: BankId) -> Option<(Timestamp, TransferKey)> {
         (self.payers[payer.0 as usize].groups).retain(|_, expiries| !expiries.is_empty());
         let groups = self.payers[payer.0 as usize].groups.iter();
         let firsts = groups.filter_map(|(group, expiries)| {
-            let expiry = expiries.first()?;
+            let expiry = self.list_unmarked(*group, expiries).next()?;
             Some((
                 self.correct_expiry(*group, expiry.0),
                 build_key(payer, expiry),

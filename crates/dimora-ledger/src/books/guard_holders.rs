@@ -38,14 +38,24 @@ impl GuardHolders {
     }
 
     #[inline]
-    pub(super) fn insert(&mut self, payer: BankId, pending: &PendingTransfer) {
-        self.update_counts(payer, pending, |count| *count += 1);
+    pub(super) fn insert(
+        &mut self,
+        payer: BankId,
+        pending: &PendingTransfer,
+        awaits_release: bool,
+    ) {
+        self.update_counts(payer, pending, awaits_release, |count| *count += 1);
     }
 
-    /// `pending` must have been inserted.
+    /// `pending` must have been inserted, with the same `awaits_release`.
     #[inline]
-    pub(super) fn remove(&mut self, payer: BankId, pending: &PendingTransfer) {
-        self.update_counts(payer, pending, |count| *count -= 1);
+    pub(super) fn remove(
+        &mut self,
+        payer: BankId,
+        pending: &PendingTransfer,
+        awaits_release: bool,
+    ) {
+        self.update_counts(payer, pending, awaits_release, |count| *count -= 1);
     }
 
     #[inline]
@@ -53,12 +63,13 @@ impl GuardHolders {
         &mut self,
         payer: BankId,
         pending: &PendingTransfer,
+        awaits_release: bool,
         update: impl Fn(&mut u32),
     ) {
         for guard in pending.transfer.repeat_checks.list_guards() {
             let is_held = match guard.mode {
                 GuardMode::AnyOutcome => true,
-                GuardMode::OnSuccess => !pending.awaits_release(),
+                GuardMode::OnSuccess => !awaits_release,
                 GuardMode::CheckOnly => false,
             };
             if !is_held {
@@ -70,7 +81,7 @@ impl GuardHolders {
                 Entry::Occupied(entry) => entry,
                 vacant => vacant.insert_entry(HolderCounts::default()),
             };
-            update(match pending.awaits_release() {
+            update(match awaits_release {
                 true => &mut entry.get_mut().expired_count,
                 false => &mut entry.get_mut().reserved_count,
             });

@@ -34,6 +34,15 @@ impl PendingIndex {
         Some(entry.index as usize)
     }
 
+    /// Returns an index with the hash of each of `keys`, which is nearly always that of the key.
+    pub fn guess_indexes(&self, keys: &[TransferKey]) -> Vec<usize> {
+        let hashes = Vec::from_iter(keys.iter().map(|key| self.hash_key(key)));
+        let entries = hashes.into_iter().filter_map(|(table_index, hash)| {
+            (self.tables.get(table_index)?).find(expand_hash(hash), |_| true)
+        });
+        entries.map(|entry| entry.index as usize).collect()
+    }
+
     /// `key` must be absent.
     pub fn insert(&mut self, key: &TransferKey, index: usize) {
         self.tables.resize_with(TABLE_COUNT, HashTable::new);

@@ -9,14 +9,12 @@ use dimora_types::{
     TransferPosition, read_if_flagged, write_if_present,
 };
 
+use crate::prefetch::prefetch_lines;
 use crate::timeline::SegmentId;
 
 const ENCODED: &str = "`StoredPending::new` has encoded the transfer";
 
-/// The segment of a transfer that has expired, and waits for its release. No timeline reaches it.
-pub(super) const EXPIRED_SEGMENT: SegmentId = SegmentId::MAX;
-
-/// A two-phase transfer whose amount is reserved, unless it [`Self::awaits_release`].
+/// A two-phase transfer whose amount is reserved, unless it awaits its release.
 #[derive(Clone, Debug)]
 pub(crate) struct PendingTransfer {
     /// Its details have no ciphertext, which stays in the log.
@@ -95,6 +93,11 @@ impl StoredPending {
         }
     }
 
+    #[inline]
+    pub fn prefetch_bytes(&self) {
+        prefetch_lines::<3, _>(&self.0);
+    }
+
     pub fn decode(&self) -> PendingTransfer {
         let reader = &mut &self.0[size_of::<BankId>()..];
         let transfer = Transfer::take_trusted(reader).expect(ENCODED);
@@ -145,12 +148,6 @@ impl BorshDeserialize for PendingTransfer {
 }
 
 impl PendingTransfer {
-    /// Returns true if it has expired for good and holds no cover, but has no `release` entries yet.
-    #[inline]
-    pub fn awaits_release(&self) -> bool {
-        self.segment == EXPIRED_SEGMENT
-    }
-
     /// Reads the fields that follow `transfer`.
     #[inline(always)]
     fn read_rest(transfer: Transfer, reader: &mut impl io::Read) -> io::Result<Self> {

@@ -7,13 +7,16 @@
 use dimora_types::{BankId, RecordExtension, RejectReason, TransferKey};
 
 use super::Execution;
-use crate::books::PendingTransfer;
+use crate::books::Watermarks;
 use crate::limits::{EXPIRY_LOOKUP_WEIGHT, MAX_BLOCK_EXPIRY_COUNT, MAX_UNRELEASED_COUNT};
 use crate::store::{LedgerStore, NO_BANK};
 
 impl<S: LedgerStore> Execution<'_, S> {
     /// The payers take turns, so that one payer's backlog does not delay another's releases.
     pub(super) fn expire_pending_transfers(&mut self) -> Result<(), S::Error> {
+        if self.ledger.books.pending.unreleased_count() == 0 {
+            (self.ledger.books.pending).set_watermarks(Watermarks::new());
+        }
         // Without a limit, all of them are released, strictly by time.
         let (mut budget, turn_size) = match self.ledger.rules().limits_expiries {
             true => (MAX_BLOCK_EXPIRY_COUNT, usize::MAX),
@@ -48,12 +51,12 @@ impl<S: LedgerStore> Execution<'_, S> {
 
     /// It reads no record, and its result does not depend on the order of the transfers.
     fn mark_expired_transfers(&mut self) {
-        for key in (self.ledger.books.pending).list_all_expired(self.ledger.time()) {
-            let PendingTransfer { transfer, .. } = self.ledger.books.pending.mark_expired(key);
-            let mut account = self.ledger.books.get_account(key.payer, transfer.currency);
-            account.reserved.0 -= transfer.amount.0;
-            self.ledger.books.set_account(key.payer, account);
-            self.count_expiry(key.payer, transfer.payee);
+        let time = self.ledger.time();
+        for (payer, payee, money) in self.ledger.books.pending.mark_expired(time) {
+            let mut account = self.ledger.books.get_account(payer, money.currency);
+            account.reserved.0 -= money.amount.0;
+            self.ledger.books.set_account(payer, account);
+            self.count_expiry(payer, payee);
         }
     }
 
@@ -74,7 +77,7 @@ impl<S: LedgerStore> Execution<'_, S> {
         let set = &self.ledger.books.pending;
         if self.has_expiry_backlog
             && let Some(pending) = set.get(key)
-            && (pending.awaits_release() || set.compute_expiry(&pending) <= self.ledger.time())
+            && (set.awaits_release(&pending) || set.compute_expiry(&pending) <= self.ledger.time())
         {
             self.release_expired(*key)?;
         }
@@ -85,7 +88,7 @@ impl<S: LedgerStore> Execution<'_, S> {
     fn release_expired(&mut self, key: TransferKey) -> Result<usize, S::Error> {
         let pending = (self.ledger.books.pending.get(&key)).expect("the set has listed it");
         let weight = 1 + EXPIRY_LOOKUP_WEIGHT * pending.transfer.repeat_checks.count_lookups();
-        if !pending.awaits_release() {
+        if !self.ledger.books.pending.awaits_release(&pending) {
             self.count_expiry(key.payer, pending.transfer.payee);
         }
         let verdict = Err(RejectReason::Expired);

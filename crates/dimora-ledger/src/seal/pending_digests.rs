@@ -25,10 +25,6 @@ impl PendingDigests {
                     self.tree.mark_changed(index);
                     self.tree.mark_changed(self.elements.len());
                 }
-                PendingChange::Replace(index, stored) => {
-                    self.elements[index].1 = stored.compute_digest();
-                    self.tree.mark_changed(index);
-                }
                 PendingChange::Clear => *self = Self::default(),
             }
         }

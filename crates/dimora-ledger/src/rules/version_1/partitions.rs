@@ -28,7 +28,7 @@ impl PartitionDigests {
             PendingChange::SwapRemove(index) => {
                 (self.pending_digests).remove(&self.pending_keys.swap_remove(*index));
             }
-            PendingChange::Replace(..) | PendingChange::Clear => {
+            PendingChange::Clear => {
                 unreachable!("only the upgrades and later rules make this change")
             }
         }

@@ -132,6 +132,34 @@ fn an_expired_reservation_holds_no_cover_before_its_release() {
 }
 
 #[test]
+fn a_fall_of_time_keeps_the_backlog_expired_and_a_new_reservation_pending() {
+    let (mut fixture, reservations) = reserve_balance(GuardMode::OnSuccess, RuleVersion::V5);
+    fixture.advance_time(SECOND * 600);
+    fixture.execute_block(Vec::new());
+    fixture.time = START_TIME;
+    // It has the expiry of the backlog, whose cover it takes.
+    let reservation = Transfer {
+        id: 5000.into(),
+        amount: Amount(1000),
+        ..build_short_reservation(&fixture, 2)
+    };
+    assert_eq!(fixture.send_transfer(1, &reservation).status, Pending);
+    assert_eq!(fixture.ledger.time(), START_TIME);
+    fixture.restart();
+    assert!(count_releases(&fixture, 1) < 500);
+    assert_eq!(
+        fixture.send_transfer(1, &reservations[999]).status,
+        Rejected(Expired)
+    );
+    for _ in 0..3 {
+        fixture.execute_block(Vec::new());
+        fixture.restart();
+    }
+    assert_eq!(count_releases(&fixture, 1), 1000);
+    assert_eq!(fixture.get_account(1).reserved, Amount(1000));
+}
+
+#[test]
 fn the_backlog_of_rule_version_4_holds_no_cover_after_the_upgrade() {
     let (mut fixture, _) = reserve_balance(GuardMode::OnSuccess, RuleVersion::V4);
     fixture.advance_time(SECOND);
