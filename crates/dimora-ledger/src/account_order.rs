@@ -1,7 +1,7 @@
 //! The sides of a block's postings by account, and those of one account in execution order.
 //!
 //! In that order the running hashes and the history load each account once per block, and their branches
-//! are predictable.
+//! are predictable. A large block is ordered in consecutive slices, each of which fits in the cache.
 
 use std::ops::Range;
 
@@ -13,15 +13,17 @@ use crate::store::NO_BANK;
 
 const DIRECTIONS: [Direction; 2] = [Direction::Debit, Direction::Credit];
 
+const SLICE_POSTING_COUNT: usize = 1 << 15;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct AccountOrder {
     /// Each is twice the index of a posting, plus one for its credit.
     side_indexes: Vec<u32>,
-    /// Each account with its range in `side_indexes`.
+    /// Each account of each slice, with its range in `side_indexes`.
     accounts: Vec<(BankId, Currency, Range<u32>)>,
 }
 
-/// The entries of one account in one block.
+/// The entries of one account in one slice of a block.
 pub struct AccountSides<'a> {
     pub bank: BankId,
     pub currency: Currency,
@@ -30,8 +32,24 @@ pub struct AccountSides<'a> {
 }
 
 impl AccountOrder {
-    /// It is a counting sort by bank, so it takes time in proportion to the greatest bank id too.
     pub fn new(rows: &[Posting]) -> Self {
+        let mut order = Self {
+            side_indexes: Vec::with_capacity(2 * rows.len()),
+            accounts: Vec::new(),
+        };
+        (rows.chunks(SLICE_POSTING_COUNT)).for_each(|slice| order.add_slice(slice));
+        order
+    }
+
+    /// Returns true if an account can be listed more than once.
+    pub fn has_several_slices(&self) -> bool {
+        self.side_indexes.len() > 2 * SLICE_POSTING_COUNT
+    }
+
+    /// It is a counting sort by bank, so it takes time in proportion to the greatest bank id too.
+    fn add_slice(&mut self, rows: &[Posting]) {
+        let first_index = self.side_indexes.len() as u32;
+        let side_indexes = &mut self.side_indexes;
         let (mut side_banks, mut ends) = (Vec::with_capacity(2 * rows.len()), Vec::<u32>::new());
         let mut has_one_currency = true;
         for posting in rows {
@@ -49,18 +67,19 @@ impl AccountOrder {
             }
         }
         // Each count becomes the start of its bank's range, which the next loop advances to the end.
-        (ends.iter_mut()).fold(0, |start, count| start + std::mem::replace(count, start));
-        let mut side_indexes = vec![0; side_banks.len()];
-        for (side_index, bank) in (0..).zip(side_banks) {
+        (ends.iter_mut()).fold(first_index, |start, count| {
+            start + std::mem::replace(count, start)
+        });
+        side_indexes.resize(side_indexes.len() + side_banks.len(), 0);
+        for (side_index, bank) in (first_index..).zip(side_banks) {
             side_indexes[ends[bank.0 as usize] as usize] = side_index;
             ends[bank.0 as usize] += 1;
         }
 
         let get_currency = |side_index: &u32| match has_one_currency {
             true => rows[0].currency,
-            false => rows[*side_index as usize / 2].currency,
+            false => rows[(side_index - first_index) as usize / 2].currency,
         };
-        let mut accounts = Vec::new();
         for (bank, &[mut start, end]) in (1..).map(BankId).zip(ends.array_windows()) {
             let indexes = &mut side_indexes[start as usize..end as usize];
             if !has_one_currency {
@@ -70,19 +89,15 @@ impl AccountOrder {
                 let rest = &side_indexes[start as usize..end as usize];
                 let currency = get_currency(&rest[0]);
                 let count = rest.partition_point(|it| get_currency(it) == currency) as u32;
-                accounts.push((bank, currency, start..start + count));
+                self.accounts.push((bank, currency, start..start + count));
                 start += count;
             }
-        }
-        Self {
-            side_indexes,
-            accounts,
         }
     }
 }
 
 impl BlockPostings {
-    /// Returns the accounts that have an entry, by ascending bank and currency. The block must be sealed.
+    /// Returns the accounts that have an entry, slice by slice. The block must be sealed.
     pub fn list_accounts(&self) -> impl Iterator<Item = AccountSides<'_>> {
         (self.account_order.accounts.iter()).map(|(bank, currency, positions)| AccountSides {
             bank: *bank,

@@ -8,6 +8,8 @@ mod encoding;
 mod pending_digests;
 mod step_queue;
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use dimora_types::varint::push_varints;
 use dimora_types::{BankId, Currency, Digest, LedgerEvent, RuleVersion};
@@ -103,12 +105,19 @@ impl Sealer {
 
     /// The books of all entries in `postings` must have been set.
     fn hash_entries(&mut self, postings: &mut BlockPostings) {
-        let (mut hasher, mut start_hashes) = (HistoryHasher::default(), Vec::new());
+        let (mut shared_hasher, mut start_hashes) = (HistoryHasher::default(), Vec::new());
+        // A link stays open from one slice to the next.
+        let mut open_hashers = BTreeMap::new();
+        let has_several_slices = postings.account_order.has_several_slices();
         for account in postings.list_accounts() {
-            let mut histories = self.books[account.bank.0 as usize - 1].histories.iter_mut();
-            let (_, history) = (histories.find(|it| it.0 == account.currency))
-                .expect("a posting has created the account");
-            hasher.restart(history.hash);
+            let key = (account.bank, account.currency);
+            let hash = self.get_hash_mut(key);
+            let hasher = if has_several_slices {
+                (open_hashers.entry(key)).or_insert_with(|| HistoryHasher::new(*hash))
+            } else {
+                shared_hasher.restart(*hash);
+                &mut shared_hasher
+            };
             account.visit_sides::<true>(|posting, direction, side| {
                 if (side.sequence - 1).is_multiple_of(HISTORY_CHUNK_ENTRY_COUNT) {
                     start_hashes.push(hasher.hash());
@@ -116,9 +125,20 @@ impl Sealer {
                 let (position, content) = postings.describe_entry(posting, direction, side);
                 hasher.add_content(position, &content);
             });
-            history.hash = hasher.finish();
+            if !has_several_slices {
+                *hash = hasher.finish();
+            }
+        }
+        for (key, mut hasher) in open_hashers {
+            *self.get_hash_mut(key) = hasher.finish();
         }
         postings.start_hashes = start_hashes;
+    }
+
+    fn get_hash_mut(&mut self, (bank, currency): (BankId, Currency)) -> &mut Digest {
+        let mut histories = self.books[bank.0 as usize - 1].histories.iter_mut();
+        let history = histories.find(|it| it.0 == currency);
+        &mut history.expect("a posting has created the account").1.hash
     }
 
     /// Covers everything but the pending transfers.

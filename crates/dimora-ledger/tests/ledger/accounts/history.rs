@@ -1,5 +1,6 @@
 //! The running hash of an account's entries.
 
+use dimora_ledger::testing::TestCluster;
 use dimora_ledger::{AccountHistory, HistoryHasher};
 use dimora_types::*;
 
@@ -74,4 +75,35 @@ fn the_hash_covers_every_field_of_every_entry() {
             );
         }
     }
+}
+
+/// The sealer orders the entries by account in slices of 32,768 postings.
+#[test]
+fn a_large_block_in_two_currencies_has_the_hashes_of_its_entries() {
+    let mut spec = TestCluster::build_spec(4, BANK_COUNT);
+    let currencies = [Currency::EUR, Currency::USD];
+    for bank in &mut spec.banks {
+        let amount = Amount(1_000_000);
+        bank.balances = currencies.map(|currency| Money { amount, currency }).into();
+    }
+    let mut fixture = Fixture::with_spec(spec);
+    let build_request = |index: u128| {
+        let transfers = (index * 7000..(index + 1) * 7000).map(|id| Transfer {
+            // The first slice has one currency, and bank 4 has no entry after it.
+            currency: currencies[usize::from(id > 33_000 && id % 3 == 0)],
+            ..fixture.build_transfer(id, if id < 10 { 4 } else { 3 }, 1)
+        });
+        let payer = Submitter::Bank(BankId(1 + index as u32 % 2));
+        (fixture.cluster).sign_request(payer, &Operation::Transfers(transfers.collect()))
+    };
+    let requests = (0..10).map(build_request).collect();
+    fixture.execute_block(requests);
+    let mut entry_count = 0;
+    for history in fixture.ledger.list_histories() {
+        let entries = fixture.store.entries.get(&(history.bank, history.currency));
+        let entries = entries.map_or(&[][..], Vec::as_slice);
+        assert_eq!(hash_entries(Digest::default(), entries), history.hash);
+        entry_count += entries.len();
+    }
+    assert_eq!(entry_count, 140_000);
 }
