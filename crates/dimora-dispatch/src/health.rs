@@ -10,6 +10,7 @@ use dimora_types::Refusal;
 
 use crate::error::NodeFailure;
 use crate::pings::Pings;
+use crate::request_class::RequestClass;
 use crate::send_window::SendWindow;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
@@ -54,6 +55,9 @@ pub(crate) struct NodeHealth {
     pub is_silent: bool,
     pub pings: Pings,
     pub send_window: SendWindow,
+    pub resolution_window: SendWindow,
+    /// The back-off after the refusal of a resolution.
+    resolutions_blocked_until: Duration,
     /// Set while the node holds a barrier that it will return once it can order requests again.
     pub is_awaiting_availability: bool,
     /// See `congestion.rs`.
@@ -98,6 +102,8 @@ impl NodeHealth {
             is_silent: false,
             pings: Pings::default(),
             send_window: SendWindow::default(),
+            resolution_window: SendWindow::default(),
+            resolutions_blocked_until: Duration::ZERO,
             is_awaiting_availability: false,
             checked_at: Duration::ZERO,
             congested_until: Duration::ZERO,
@@ -136,10 +142,45 @@ impl NodeHealth {
         self.has_capacity(now) || (!self.is_blocked(now) && self.send_window.is_drained())
     }
 
+    /// Returns true if the node has refused only other requests than resolutions, and those as overloaded.
+    pub fn is_open_to_resolutions(&self, now: Duration) -> bool {
+        self.is_overloaded(now)
+            && now >= self.resolutions_blocked_until
+            && !self.is_silent
+            && !self.resolution_window.is_disabled
+    }
+
+    pub fn get_send_window(&self, class: RequestClass) -> &SendWindow {
+        match class {
+            RequestClass::Resolutions => &self.resolution_window,
+            RequestClass::Others => &self.send_window,
+        }
+    }
+
+    pub fn get_send_window_mut(&mut self, class: RequestClass) -> &mut SendWindow {
+        match class {
+            RequestClass::Resolutions => &mut self.resolution_window,
+            RequestClass::Others => &mut self.send_window,
+        }
+    }
+
+    pub fn list_send_windows_mut(&mut self) -> [&mut SendWindow; 2] {
+        [&mut self.resolution_window, &mut self.send_window]
+    }
+
+    /// Call it after [`Self::record_failure`], for a small request that the node has refused as overloaded.
+    pub fn record_refusal(&mut self, class: RequestClass, byte_count: usize, now: Duration) {
+        (self.get_send_window_mut(class)).record_refusal(byte_count, now);
+        if class == RequestClass::Resolutions {
+            self.resolutions_blocked_until = self.blocked_until;
+        }
+    }
+
     /// Returns the offset of a barrier that the caller must send now, if one is due.
-    pub fn poll_barrier(&mut self, now: Duration) -> Option<u64> {
+    pub fn poll_barrier(&mut self, class: RequestClass, now: Duration) -> Option<u64> {
         let is_limited = now < self.overloaded_until && self.outstanding_count >= self.window;
-        self.send_window.poll_barrier(is_limited, now)
+        let offset = (self.get_send_window_mut(class)).poll_barrier(is_limited, now)?;
+        Some(offset | class.get_barrier_flag())
     }
 
     /// A node that is too busy to finish handshakes in time only gets busier if they are restarted,
@@ -178,7 +219,10 @@ impl NodeHealth {
     pub fn is_limiting(&self, now: Duration) -> bool {
         let is_limited = now < self.overloaded_until && self.outstanding_count >= self.window;
         !self.is_silent
-            && (self.is_overloaded(now) || self.send_window.is_queueing(now) || is_limited)
+            && (self.is_overloaded(now)
+                || self.send_window.is_queueing(now)
+                || self.resolution_window.is_queueing(now)
+                || is_limited)
     }
 
     pub fn reports_no_quorum(&self, now: Duration) -> bool {
@@ -240,8 +284,10 @@ impl NodeHealth {
 
     pub fn record_barrier(&mut self, offset: u64, now: Duration) {
         self.record_message(now);
+        let class = RequestClass::from_barrier(offset);
+        let window = self.get_send_window_mut(class);
         // The node admits requests again, and the send window measures how many.
-        if self.send_window.record_barrier(offset, now) && !self.is_blocked(now) {
+        if window.record_barrier(offset ^ class.get_barrier_flag(), now) && !self.is_blocked(now) {
             self.window = usize::MAX;
             self.failure_count = 0;
         }
@@ -307,7 +353,10 @@ impl NodeHealth {
     pub fn record_connection(&mut self, now: Duration) {
         self.connection = ConnectionState::Open;
         // The last step of the handshake has just taken one round trip.
-        (self.send_window).record_connection(now.saturating_sub(self.silent_since));
+        let round_trip = now.saturating_sub(self.silent_since);
+        for window in self.list_send_windows_mut() {
+            window.record_connection(round_trip);
+        }
         self.record_message(now);
         if matches!(
             self.failure,

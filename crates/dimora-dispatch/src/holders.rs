@@ -9,6 +9,7 @@ use crate::node_set::NodeSet;
 use crate::parked::ParkedCursor;
 use crate::pending::{Holder, LARGE_REQUEST_BYTES};
 use crate::pings::Upload;
+use crate::request_class::RequestClass;
 
 /// How long a request waits for a send window to open, before it goes to further nodes. A hostile node
 /// can keep its window full without being late.
@@ -40,13 +41,17 @@ impl Dispatcher {
                 avoided.insert(node);
             }
         }
+        let class = pending.get_class();
         let needs_window = pending.needs_send_window();
         if needs_window && now >= pending.parked_at + MAX_OPENING_WAIT {
-            self.router.mark_full_windows(now);
+            self.router.mark_full_windows(class, now);
+        }
+        if needs_window && class == RequestClass::Resolutions {
+            self.router.reduce_resolution_windows(now);
         }
         let node = shared_node
-            .or_else(|| self.router.select_node(avoided, needs_window, now))
-            .or_else(|| self.router.select_node(excluded, needs_window, now));
+            .or_else(|| self.router.select_node(avoided, class, needs_window, now))
+            .or_else(|| self.router.select_node(excluded, class, needs_window, now));
         let Some(node) = node else {
             return false;
         };
@@ -59,7 +64,7 @@ impl Dispatcher {
         }
         let (request, byte_count) = (pending.request.clone(), pending.request.encoded_len());
         let is_large = byte_count > LARGE_REQUEST_BYTES;
-        let send_window = &mut self.router.health_mut(node).send_window;
+        let send_window = self.router.health_mut(node).get_send_window_mut(class);
         pending.holders.push(Holder {
             node,
             sent_at: now,
@@ -122,8 +127,14 @@ impl Dispatcher {
     /// Sends parked requests until no node can take more.
     pub(crate) fn send_parked(&mut self, now: Duration) {
         self.resume_limited_requests(now);
+        for class in RequestClass::ALL {
+            self.send_parked_class(class, now);
+        }
+    }
+
+    fn send_parked_class(&mut self, class: RequestClass, now: Duration) {
         let mut cursor = ParkedCursor::Start;
-        while let Some(sequence) = self.parked.find_next(&mut cursor) {
+        while let Some(sequence) = self.parked.find_next(class, &mut cursor) {
             let is_routed = self.route_request(sequence, now);
             let pending = &self.pending[&sequence];
             if is_routed {

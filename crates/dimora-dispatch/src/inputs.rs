@@ -20,7 +20,9 @@ impl Dispatcher {
 
     /// Precedes [`Self::handle_connected`] if the connection's wire version has no barriers.
     pub fn handle_version_without_barriers(&mut self, node: NodeId) {
-        self.router.health_mut(node).send_window.is_disabled = true;
+        for window in self.router.health_mut(node).list_send_windows_mut() {
+            window.is_disabled = true;
+        }
     }
 
     /// Each round trip of a handshake has its own timeout.
@@ -83,7 +85,8 @@ impl Dispatcher {
                 if let [holder] = pending.holders[..]
                     && holder.node == node
                 {
-                    health.send_window.record_receipt(holder.end_offset);
+                    (health.get_send_window_mut(pending.get_class()))
+                        .record_receipt(holder.end_offset);
                 }
                 self.record_limited_receipt(&pending, node, now);
                 self.judge_holders(&pending, node, &receipt, now);
@@ -136,7 +139,11 @@ impl Dispatcher {
             if is_overload && let Some(pending) = self.pending.get(&sequence) {
                 let byte_count = pending.request.encoded_len();
                 if byte_count <= LARGE_REQUEST_BYTES {
-                    (self.router.health_mut(node).send_window).record_refusal(byte_count, now);
+                    (self.router.health_mut(node)).record_refusal(
+                        pending.get_class(),
+                        byte_count,
+                        now,
+                    );
                     self.router.send_due_barrier(node, now);
                 }
                 self.fail_overloaded_request(sequence, now);

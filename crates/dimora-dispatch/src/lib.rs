@@ -32,6 +32,7 @@ mod probe;
 mod queries;
 mod rate_limits;
 mod relay;
+mod request_class;
 mod resend;
 mod retries;
 mod router;

@@ -9,9 +9,13 @@ use std::time::Duration;
 
 use crate::dispatcher::Dispatcher;
 use crate::error::DispatchError;
+use crate::request_class::RequestClass;
 
 /// A caller that retries wants the request to wait, and in this client the oldest go first.
 const RETRY_TIMEOUT_FACTOR: u32 = 3;
+
+/// The backlog of resolutions at the onset of an overload drains, since nodes admit them before new reservations.
+const RESOLUTION_TIMEOUT_FACTOR: u32 = 8;
 
 const RETRY_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
 
@@ -36,9 +40,15 @@ impl Dispatcher {
             self.router.send_due_barrier(node, now);
         }
         let is_expired = |sequence: &u64| self.has_waited_out_overload(*sequence, now);
-        let retries = self.parked.list_retries().filter(is_expired);
-        let first_attempts = self.parked.list_first_attempts().take_while(is_expired);
-        let sequences: Vec<_> = retries.chain(first_attempts).collect();
+        let mut sequences = Vec::new();
+        for class in RequestClass::ALL {
+            sequences.extend(self.parked.list_retries(class).filter(is_expired));
+            sequences.extend(
+                self.parked
+                    .list_first_attempts(class)
+                    .take_while(is_expired),
+            );
+        }
         for sequence in sequences {
             self.fail_attempt(sequence, error.clone(), now);
         }
@@ -65,7 +75,11 @@ impl Dispatcher {
 
     pub(crate) fn has_waited_out_overload(&self, sequence: u64, now: Duration) -> bool {
         let pending = &self.pending[&sequence];
-        let factor = pending.earlier_attempt.map_or(1, |_| RETRY_TIMEOUT_FACTOR);
+        let factor = match (pending.earlier_attempt, pending.get_class()) {
+            (None, RequestClass::Others) => 1,
+            (Some(_), RequestClass::Others) => RETRY_TIMEOUT_FACTOR,
+            (_, RequestClass::Resolutions) => RESOLUTION_TIMEOUT_FACTOR,
+        };
         let is_expired = |timeout| now >= pending.submitted_at + timeout * factor;
         pending.holders.is_empty() && self.config.overload_timeout.is_some_and(is_expired)
     }

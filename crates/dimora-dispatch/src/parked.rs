@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use crate::pending::PendingRequest;
+use crate::request_class::RequestClass;
 
 /// Where a pass over the parked requests has got to.
 #[derive(Clone, Copy)]
@@ -20,17 +21,24 @@ pub(crate) enum ParkedCursor {
 }
 
 #[derive(Default)]
-pub(crate) struct ParkedRequests {
+struct ParkedClass {
     /// Each sequence number, by that of the request's first submission.
     retries: BTreeMap<u64, u64>,
     first_attempts: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct ParkedRequests {
+    /// Indexed by [`RequestClass`].
+    classes: [ParkedClass; 2],
     /// The requests before this one would probably time out before their receipt, if they were sent now.
     pub first_timely_sequence: u64,
 }
 
 impl ParkedRequests {
     pub fn len(&self) -> usize {
-        self.retries.len() + self.first_attempts.len()
+        let classes = self.classes.iter();
+        (classes.map(|it| it.retries.len() + it.first_attempts.len())).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -38,40 +46,43 @@ impl ParkedRequests {
     }
 
     pub fn insert(&mut self, sequence: u64, pending: &PendingRequest) {
+        let parked = &mut self.classes[pending.get_class() as usize];
         match pending.earlier_attempt {
-            Some(attempt) => _ = self.retries.insert(attempt.first_sequence, sequence),
-            None => _ = self.first_attempts.insert(sequence),
+            Some(attempt) => _ = parked.retries.insert(attempt.first_sequence, sequence),
+            None => _ = parked.first_attempts.insert(sequence),
         }
     }
 
     pub fn remove(&mut self, sequence: u64, pending: &PendingRequest) {
+        let parked = &mut self.classes[pending.get_class() as usize];
         match pending.earlier_attempt {
-            Some(attempt) => _ = self.retries.remove(&attempt.first_sequence),
-            None => _ = self.first_attempts.remove(&sequence),
+            Some(attempt) => _ = parked.retries.remove(&attempt.first_sequence),
+            None => _ = parked.first_attempts.remove(&sequence),
         }
     }
 
-    pub fn list_retries(&self) -> impl Iterator<Item = u64> {
-        self.retries.values().copied()
+    pub fn list_retries(&self, class: RequestClass) -> impl Iterator<Item = u64> {
+        self.classes[class as usize].retries.values().copied()
     }
 
     /// Oldest first.
-    pub fn list_first_attempts(&self) -> impl Iterator<Item = u64> {
-        self.first_attempts.iter().copied()
+    pub fn list_first_attempts(&self, class: RequestClass) -> impl Iterator<Item = u64> {
+        self.classes[class as usize].first_attempts.iter().copied()
     }
 
     /// Returns the request that follows `cursor`, and moves `cursor` to it.
-    pub fn find_next(&self, cursor: &mut ParkedCursor) -> Option<u64> {
+    pub fn find_next(&self, class: RequestClass, cursor: &mut ParkedCursor) -> Option<u64> {
+        let parked = &self.classes[class as usize];
         let find_retry = |start| {
-            let (first_sequence, sequence) = self.retries.range((start, Unbounded)).next()?;
+            let (first_sequence, sequence) = parked.retries.range((start, Unbounded)).next()?;
             Some((ParkedCursor::Retry(*first_sequence), *sequence))
         };
         let find_timely = |start| {
-            let sequence = *self.first_attempts.range((start, Unbounded)).next()?;
+            let sequence = *parked.first_attempts.range((start, Unbounded)).next()?;
             Some((ParkedCursor::Timely(sequence), sequence))
         };
         let find_late = |end| {
-            let sequence = *self.first_attempts.range(..end).next_back()?;
+            let sequence = *parked.first_attempts.range(..end).next_back()?;
             Some((ParkedCursor::Late(sequence), sequence))
         };
         let find_first_late = || find_late(self.first_timely_sequence);

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::effect::CallId;
 use crate::node_set::NodeSet;
 use crate::rate_limits::RateLimitState;
+use crate::request_class::RequestClass;
 use crate::retries::EarlierAttempt;
 
 /// A smaller request takes at most an eighth of a second at 1 Mbit/s.
@@ -53,6 +54,10 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
+    pub fn get_class(&self) -> RequestClass {
+        RequestClass::from_request(&self.request)
+    }
+
     /// Returns true if the request needs room in a send window. Copies are few, and `uploads.rs` paces
     /// large requests, which stay on one lane.
     pub fn needs_send_window(&self) -> bool {

@@ -108,7 +108,7 @@ impl Dispatcher {
             let is_ordering = health.outstanding_count == 0
                 || now < health.ordered_at + self.config.resend_delay / 2;
             health.has_capacity(now)
-                && health.send_window.has_room(now)
+                && health.get_send_window(pending.get_class()).has_room(now)
                 && !pending.recipients.contains(*node)
                 && (is_ordering || pending.recipients.count() == 0)
         };

@@ -22,6 +22,7 @@ use crate::error::NodeFailure;
 use crate::health::{ConnectionState, NodeHealth};
 use crate::node_set::NodeSet;
 use crate::pings::{Pings, Upload};
+use crate::request_class::RequestClass;
 use crate::scheduling_delay::SchedulingDelay;
 
 /// The bucket gains one connection per interval, and holds one per node.
@@ -102,9 +103,11 @@ impl Router {
     /// The search ends one node after f+1 have pushed back: f hostile nodes and one overloaded
     /// correct node must not exclude a bank. If `needs_window`, a full send window counts as that,
     /// unless it is still opening: then the request waits for it, so that a burst stays on one lane.
+    /// Resolutions go on past any number of full windows.
     pub fn select_node(
         &mut self,
         excluded: NodeSet,
+        class: RequestClass,
         needs_window: bool,
         now: Duration,
     ) -> Option<NodeId> {
@@ -114,16 +117,23 @@ impl Router {
         let is_outage = self.count_no_quorum_reports(now) >= self.weak_quorum;
         for &node in &self.ranking {
             let health = self.health(node);
-            let is_full = needs_window && !health.send_window.has_room(now);
-            let is_queueing = is_full && health.send_window.is_queueing(now);
-            let has_capacity = match needs_window {
-                true => health.has_capacity_for_small_request(now),
-                false => health.has_capacity(now),
-            };
+            let window = health.get_send_window(class);
+            let is_full = needs_window && !window.has_room(now);
+            let is_queueing = is_full && window.is_queueing(now);
+            let is_exempt =
+                class == RequestClass::Resolutions && health.is_open_to_resolutions(now);
+            let has_capacity = is_exempt
+                || match needs_window {
+                    true => health.has_capacity_for_small_request(now),
+                    false => health.has_capacity(now),
+                };
             if health.is_silent {
                 continue;
             } else if excluded.contains(node) || !has_capacity || is_queueing {
-                push_back_count += usize::from(is_queueing || health.is_pushing_back());
+                push_back_count += usize::from(match class {
+                    RequestClass::Resolutions => !is_exempt && health.is_pushing_back(),
+                    RequestClass::Others => is_queueing || health.is_pushing_back(),
+                });
                 if push_back_count > self.weak_quorum {
                     break;
                 }
@@ -198,20 +208,36 @@ impl Router {
     }
 
     /// Makes every full send window count as queueing.
-    pub fn mark_full_windows(&mut self, now: Duration) {
-        let windows = self.nodes.iter_mut().map(|health| &mut health.send_window);
+    pub fn mark_full_windows(&mut self, class: RequestClass, now: Duration) {
+        let windows = self
+            .nodes
+            .iter_mut()
+            .map(|health| health.get_send_window_mut(class));
         for window in windows.filter(|window| !window.has_room(now)) {
             window.record_queue(now);
         }
     }
 
+    /// While one node queues the bank's resolutions, the others' windows start small. So they overflow to as many
+    /// nodes as they need at once, instead of filling one after the other.
+    pub fn reduce_resolution_windows(&mut self, now: Duration) {
+        let mut windows = self.nodes.iter().map(|health| &health.resolution_window);
+        if windows.any(|window| !window.has_room(now) && window.is_queueing(now)) {
+            for health in &mut self.nodes {
+                health.resolution_window.record_overload(now);
+            }
+        }
+    }
+
     pub fn send_due_barrier(&mut self, node: NodeId, now: Duration) {
-        let health = self.health_mut(node);
-        if health.connection == ConnectionState::Open
-            && let Some(offset) = health.poll_barrier(now)
-        {
-            let barrier = ClientMessage::Barrier { offset };
-            self.effects.push_back(Effect::Send(node, barrier));
+        for class in RequestClass::ALL {
+            let health = self.health_mut(node);
+            if health.connection == ConnectionState::Open
+                && let Some(offset) = health.poll_barrier(class, now)
+            {
+                let barrier = ClientMessage::Barrier { offset };
+                self.effects.push_back(Effect::Send(node, barrier));
+            }
         }
     }
 
@@ -225,8 +251,10 @@ impl Router {
         health.forget_silence();
         health.pings = Pings::default();
         health.is_awaiting_availability = false;
-        health.send_window.is_disabled = false;
-        health.send_window.forget_requests();
+        for window in health.list_send_windows_mut() {
+            window.is_disabled = false;
+            window.forget_requests();
+        }
         self.effects.push_back(Effect::Close(node));
     }
 
@@ -240,7 +268,9 @@ impl Router {
         self.health_mut(node).record_failure(failure, jitter, now);
         self.health_mut(node).was_client_late = self.scheduling_delay.is_excessive();
         if is_unavailable {
-            self.health_mut(node).send_window.forget_requests();
+            for window in self.health_mut(node).list_send_windows_mut() {
+                window.forget_requests();
+            }
             self.await_availability(node);
         }
         if report_count < self.weak_quorum && self.count_no_quorum_reports(now) == self.weak_quorum
