@@ -30,7 +30,7 @@ pub struct SimulationConfig {
     pub disk_time_per_byte: Duration,
     /// Verifying a batch, or executing a block, takes up to this long.
     pub processing_latency: Duration,
-    /// Added to the execution of a block for each of its transfers.
+    /// Added to the execution of a block for each of its transfers and resolutions.
     pub execution_time_per_transfer: Duration,
     /// If set, banks use the production dispatcher, and nodes the production service.
     pub real_banks: Option<RealBanks>,

@@ -9,8 +9,8 @@ use crate::transfer::{Decision, Transfer};
 use crate::transfer_view::TransferView;
 use crate::varint::build_decode_error;
 
-/// A resolution, a return or a pin reads a record, which may be on disk, whereas a filter answers for
-/// a new id.
+/// A return or a pin reads a record, which may be on disk, whereas a filter answers for a new id.
+/// A resolution counts as a transfer, since the limit on old ids covers both alike.
 const RECORD_READ_OPERATION_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub(crate) fn validate_operation(bytes: &[u8]) -> io::Result<ItemCounts> {
 /// `operation` holds no transfers. Its first read costs less than the request's signature.
 fn count_items(operation: &Operation) -> ItemCounts {
     let (resolution_count, read_count) = match operation {
-        Operation::Resolve(resolutions) => (resolutions.len(), resolutions.len()),
+        Operation::Resolve(resolutions) => (resolutions.len(), 0),
         Operation::Pin(request) => (0, request.start.iter().chain(&request.end).count()),
         Operation::Query {
             query: Query::Guards(lookups),
@@ -47,7 +47,9 @@ fn count_items(operation: &Operation) -> ItemCounts {
     };
     ItemCounts {
         resolution_count: resolution_count as u16,
-        extra_operation_count: (RECORD_READ_OPERATION_COUNT * read_count.saturating_sub(1)) as u32,
+        extra_operation_count: (resolution_count.saturating_sub(1)
+            + RECORD_READ_OPERATION_COUNT * read_count.saturating_sub(1))
+            as u32,
         has_version_4_fields: match operation {
             Operation::Pin(_) | Operation::SetDetailsKey(_) => true,
             Operation::Resolve(items) => items

@@ -186,7 +186,8 @@ impl Simulation {
             Effect::VerifyBatch(batch) => self.verify_batch(host, batch),
             Effect::Execute(block) => {
                 let finish_time = self.draw_finish_time(host);
-                let cost = self.config.execution_time_per_transfer * block.transfer_count() as u32;
+                let item_count: usize = block.requests().map(|it| it.item_count()).sum();
+                let cost = self.config.execution_time_per_transfer * item_count as u32;
                 let process = self.get_process(host);
                 process.executor_busy_until = process.executor_busy_until.max(finish_time) + cost;
                 let time = process.executor_busy_until;

@@ -173,9 +173,6 @@ mod tests {
         });
         let batch = Batch::new(NodeId(0), Tip::GENESIS, Timestamp(0), requests.to_vec());
         let batch = Arc::new(Signed::sign(batch, NodeId(0), &key, &cluster_id));
-        assert_eq!(
-            Load::from_iter([&batch]).operation_count,
-            2 + 8 * (8191 + 2)
-        );
+        assert_eq!(Load::from_iter([&batch]).operation_count, 8192 + 3);
     }
 }
