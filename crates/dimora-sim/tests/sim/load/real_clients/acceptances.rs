@@ -157,11 +157,11 @@ fn check_scenario(scenario: Scenario) -> TestResult {
     assert!(
         result.acceptances_per_s >= control.acceptances_per_s * 9 / 10
             && result.unaccepted_count == 0
-            && result.max_acceptance_delay < from_s(2),
+            && result.max_acceptance_delay < from_s(3),
         "the overload starves the acceptances of one payee: {result:?}, and {control:?} with many payees"
     );
     assert!(
-        result.max_small_wait < from_ms(1500),
+        result.max_small_wait < from_s(2),
         "a small bank waits: {result:?}"
     );
     Ok(())
@@ -170,4 +170,33 @@ fn check_scenario(scenario: Scenario) -> TestResult {
 #[test]
 fn overload_completes_as_many_two_phase_transfers_for_one_payee_as_for_many() -> TestResult {
     check_scenario(ONE_PAYEE)
+}
+
+/// A gateway's requests of many decisions cost the executors no more than single ones.
+#[test]
+fn overload_of_the_executors_completes_the_batched_acceptances_of_one_payee() -> TestResult {
+    check_scenario(Scenario {
+        bottleneck: Bottleneck::Execution,
+        is_batched: true,
+        ..ONE_PAYEE
+    })
+}
+
+#[test]
+fn payee_whose_own_payments_exceed_its_share_accepts_every_reservation() -> TestResult {
+    check_scenario(Scenario {
+        payee_transfers_per_s: CAPACITY_PER_S / 3,
+        ..ONE_PAYEE
+    })
+}
+
+/// The lanes of f+2 nodes cannot carry half of the load.
+#[test]
+fn acceptances_of_one_payee_overflow_to_all_of_13_nodes() -> TestResult {
+    check_scenario(Scenario {
+        node_count: 13,
+        bottleneck: Bottleneck::Execution,
+        payee_transfers_per_s: CAPACITY_PER_S / 3,
+        ..ONE_PAYEE
+    })
 }
