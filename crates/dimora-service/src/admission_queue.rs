@@ -68,7 +68,7 @@ impl AdmissionQueue {
             held_barriers: None,
             window: WindowUsage::default(),
             steady_rate: SteadyRate::new(now),
-            verifying: VerificationBacklog::default(),
+            verifying: VerificationBacklog::new(limits.queue_delays.admission_ms.clone()),
             period_started_at: now,
             previous_limit_bytes: 0,
             served_at: now,

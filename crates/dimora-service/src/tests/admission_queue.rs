@@ -199,8 +199,10 @@ fn steady_load_passes_a_full_window_unless_a_queue_is_growing() {
 }
 
 #[test]
-fn open_window_releases_what_is_verified_in_50_ms_and_at_least_64_kib() {
+fn open_window_releases_what_busy_verifiers_check_in_50_ms_and_at_least_64_kib() {
     let mut fixture = QueueFixture::new();
+    let admission_delay_ms = &fixture.service.limits.queue_delays.admission_ms;
+    admission_delay_ms.set_usage(20);
     fixture.set_room(7000);
     let min_count = (64_usize << 10).div_ceil(fixture.request_bytes);
     assert_eq!(fixture.push_requests(1, min_count + 1).len(), 1);
