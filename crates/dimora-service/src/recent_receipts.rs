@@ -42,8 +42,8 @@ struct RecentBlock {
 }
 
 struct Table {
-    /// The position of each request's first outcome. It may be that of a dropped block.
-    positions: HashMap<Digest, u64>,
+    /// The position of each request's first outcome, by [`derive_key`]. It may be that of a dropped block.
+    positions: HashMap<u64, u64>,
     last_position: u64,
 }
 
@@ -94,13 +94,14 @@ impl RecentReceipts {
         let mut positions = self
             .tables
             .iter()
-            .filter_map(|it| it.positions.get(&digest));
+            .filter_map(|it| it.positions.get(&derive_key(digest)));
         positions.find_map(|position| {
             let block_count = (self.blocks).partition_point(|it| it.first_position <= *position);
             let recent = &self.blocks[block_count.checked_sub(1)?];
-            Some(Receipts {
+            let index = (position - recent.first_position) as usize;
+            (recent.block.executed.outcomes[index].request_digest == digest).then(|| Receipts {
                 block: recent.block.clone(),
-                outcome_indexes: vec![(position - recent.first_position) as usize],
+                outcome_indexes: vec![index],
             })
         })
     }
@@ -120,7 +121,7 @@ impl RecentReceipts {
                 let table = get_open_table(&mut self.tables);
                 table.last_position = position;
                 let stored_position =
-                    (table.positions.entry(outcome.request_digest)).or_insert(position);
+                    (table.positions.entry(derive_key(outcome.request_digest))).or_insert(position);
                 if *stored_position < first_position {
                     *stored_position = position;
                 }
@@ -154,6 +155,11 @@ impl RecentReceipts {
     pub fn count_indexed_requests(&self) -> usize {
         self.tables.iter().map(|it| it.positions.len()).sum()
     }
+}
+
+/// A collision only hides the later of two requests, whose resend is then ordered again.
+fn derive_key(digest: Digest) -> u64 {
+    u64::from_le_bytes(digest.truncate())
 }
 
 /// Returns the last of `tables`, after adding one if that is full.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_consensus::Input;
+use dimora_storage::hash_many;
 use dimora_transport::{
     Channel, FrameReader, FrameWriter, Incoming, START_FRAME, StripedReader, TransportError,
 };
@@ -209,15 +210,6 @@ fn decode_message(frame: &[u8]) -> Result<PeerMessage, DecodeError> {
         )),
         _ => decode(frame),
     }
-}
-
-fn hash_many(inputs: &[&[u8]]) -> Vec<dimora_types::Digest> {
-    use commonware_cryptography::{Hasher as _, Sha256};
-    let digests = Sha256::hash_many(inputs, &commonware_parallel::Sequential);
-    digests
-        .into_iter()
-        .map(|digest| dimora_types::Digest(digest.0))
-        .collect()
 }
 
 async fn write_keep_alives(mut writer: FrameWriter) -> Result<Infallible, LinkError> {

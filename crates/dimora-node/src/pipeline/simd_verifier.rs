@@ -47,28 +47,32 @@ fn has_ifma() -> bool {
 }
 
 fn verify_with_backend(checks: impl Iterator<Item = SignatureCheck>, uses_simd: bool) -> bool {
-    let (mut simd_checks, mut scalar_checks): (Vec<_>, Vec<_>) =
-        checks.partition(|check| uses_simd && check.message.0[0] == 0);
-    if simd_checks.len() < MIN_SIMD_SIGNATURE_COUNT {
-        scalar_checks.append(&mut simd_checks);
-    }
     let mut verifier = BatchVerifier::default();
-    for check in &scalar_checks {
-        verifier.add(&check.key, &check.message, &check.signature);
+    let mut add_scalar_check =
+        |it: SignatureCheck| verifier.add(&it.key, &it.message, &it.signature);
+    let mut simd_checks = Vec::new();
+    checks.for_each(|check| match uses_simd && check.message.0[0] == 0 {
+        true => simd_checks.push(check),
+        false => add_scalar_check(check),
+    });
+    if simd_checks.len() < MIN_SIMD_SIGNATURE_COUNT {
+        simd_checks.drain(..).for_each(add_scalar_check);
     }
     verifier.verify() && (simd_checks.is_empty() || verify_with_simd(&simd_checks))
 }
 
 /// Each message must start with 0, which the library reads as the length of an empty namespace.
 fn verify_with_simd(checks: &[SignatureCheck]) -> bool {
-    let decode = |check: &SignatureCheck| {
-        let key = VerifyingKey::decode(Copying(&check.key.0)).ok()?;
-        let signature = signing::Signature::decode(Copying(&check.signature.0)).ok()?;
-        Some((key, signature, check.message))
-    };
-    let Some(entries) = checks.iter().map(decode).collect::<Option<Vec<_>>>() else {
-        return false;
-    };
+    // The library's keys are large, so the list is allocated once.
+    let mut entries = Vec::with_capacity(checks.len());
+    for check in checks {
+        let key = VerifyingKey::decode(Copying(&check.key.0));
+        let signature = signing::Signature::decode(Copying(&check.signature.0));
+        let (Ok(key), Ok(signature)) = (key, signature) else {
+            return false;
+        };
+        entries.push((key, signature, check.message));
+    }
     VerifyingKey::verify_batch(
         &mut rand::rng(),
         &entries,

@@ -1,6 +1,7 @@
 //! A resend of an executed request gets the receipt of its first execution.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -79,6 +80,18 @@ fn only_a_resend_indexes_outcomes_and_only_those_of_its_shard() {
     assert_eq!(recent.count_indexed_requests(), 0);
     assert!(recent.find_receipt(&requests[0]).is_some());
     assert_eq!(recent.count_indexed_requests(), 2);
+}
+
+#[test]
+fn outcome_whose_digest_only_starts_alike_answers_no_resend() {
+    let mut fixture = Fixture::new();
+    let request = fixture.sign_transfers(1, 1);
+    let mut block = fixture.create_certified_block(&[&request]);
+    let executed = &mut Arc::get_mut(&mut block).unwrap().executed;
+    executed.outcomes[0].request_digest.0[31] ^= 1;
+    let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(100));
+    recent.record_block(block, fixture.now);
+    assert!(recent.find_receipt(&request).is_none());
 }
 
 #[test]
