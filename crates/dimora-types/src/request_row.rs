@@ -134,6 +134,9 @@ impl BorshSerialize for Body<'_> {
 /// Sets the digests of `rows`, which were parsed from `buffer`. `hash_many` gets the short bodies, with
 /// those of equal length next to each other.
 pub(crate) fn hash_rows(rows: &mut [RequestRow], buffer: &[u8], hash_many: Option<HashMany>) {
+    /// Fewer rows would not fill one vector.
+    const MIN_SIMD_ROW_COUNT: usize = 16;
+    let hash_many = hash_many.filter(|_| rows.len() >= MIN_SIMD_ROW_COUNT);
     let mut short_rows = Vec::with_capacity(hash_many.map_or(0, |_| rows.len()));
     for (index, row) in rows.iter_mut().enumerate() {
         match (hash_many, u8::try_from(row.get_body_length())) {
