@@ -103,6 +103,9 @@ async fn read_messages(
                     .context
                     .verify_receipts(certificate, proofs)
                     .map_err(|error| NodeFailure::Misbehaving(error.to_string()))?;
+                if let Some(receipt) = receipts.first() {
+                    queue.record_block(receipt.proof.path.siblings.len());
+                }
                 session.update_from(id, |state, now| {
                     state.handle_receipts(node, receipts, now);
                     queue.record_latency(state.get_last_latency());

@@ -41,6 +41,10 @@ impl SendQueue {
         self.lock_interval().record_latency(latency);
     }
 
+    pub fn record_block(&self, path_length: usize) {
+        self.lock_interval().record_block(path_length);
+    }
+
     pub fn push_message(&self, message: ClientMessage) {
         let mut messages = self.lock();
         messages.push(message);

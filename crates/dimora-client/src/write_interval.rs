@@ -1,8 +1,8 @@
 //! The least time between two writes of submissions to one connection.
 //!
 //! A write costs the client and the node more processor time than everything else that they do for a
-//! request except its signature. So submissions wait for each other for a small fraction of the least
-//! latency, and for longer while receipts take much longer than that, which shows that processor time may be short.
+//! request except its signature. So more submissions share one where processor time may be short: while
+//! the blocks are large, or receipts take much longer than they can (journal/capacity-cost.md).
 
 use std::time::Duration;
 
@@ -21,17 +21,24 @@ const EXCESS_LATENCY_DIVISOR: u32 = 6;
 /// A write of this many messages costs little per message, so a busy bank waits for no more.
 const FULL_WRITE_MESSAGE_COUNT: u32 = 64;
 
-/// Without congestion, the interval is this fraction of the least latency, and ends with this many messages.
-const MIN_LATENCY_DIVISOR: u32 = 24;
+/// Without congestion, the interval is this long per request of the last block, and ends with this many messages.
+const INTERVAL_PER_BLOCK_REQUEST: Duration = Duration::from_micros(1);
 const CALM_WRITE_MESSAGE_COUNT: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct WriteInterval {
     min_latency: Option<Duration>,
     excess_latency: Duration,
+    /// Rounded up to a power of two.
+    block_request_count: u32,
 }
 
 impl WriteInterval {
+    /// `path_length` is that of a verified receipt, and so the depth of its block's tree.
+    pub fn record_block(&mut self, path_length: usize) {
+        self.block_request_count = 2u32.saturating_pow(path_length as u32);
+    }
+
     /// `latency` is the time from a submission to its receipt, or zero if there has been none.
     pub fn record_latency(&mut self, latency: Duration) {
         if latency.is_zero() {
@@ -47,7 +54,7 @@ impl WriteInterval {
     pub fn compute_interval(&self, message_count: usize, elapsed: Duration) -> Duration {
         let message_count = u32::try_from(message_count).unwrap_or(u32::MAX).max(1);
         let compute_fill_time = |full_count| elapsed * full_count / message_count;
-        let calm_delay = (self.min_latency.unwrap_or_default() / MIN_LATENCY_DIVISOR)
+        let calm_delay = (INTERVAL_PER_BLOCK_REQUEST * self.block_request_count)
             .min(compute_fill_time(CALM_WRITE_MESSAGE_COUNT));
         let congestion_delay = (self.excess_latency / EXCESS_LATENCY_DIVISOR)
             .min(compute_fill_time(FULL_WRITE_MESSAGE_COUNT));
@@ -60,18 +67,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn interval_follows_the_least_latency_and_the_latency_beyond_the_usual_one() {
+    fn interval_grows_only_with_the_latency_beyond_the_usual_one() {
         let mut interval = WriteInterval::default();
         for (latency_ms, expected_ms) in [
-            (0, 1),
-            (375, 10),
+            (375, 1),
             (900, 16),
-            (200, 8),
-            (300, 8),
-            (372, 12),
+            (200, 1),
+            (300, 1),
+            (348, 8),
             (900, 16),
-            (210, 8),
-            (20, 1),
+            (210, 1),
         ] {
             interval.record_latency(Duration::from_millis(latency_ms));
             let actual = interval.compute_interval(1, Duration::from_millis(1));
@@ -91,12 +96,16 @@ mod tests {
     }
 
     #[test]
-    fn busy_connection_without_congestion_waits_for_a_smaller_write() {
+    fn large_blocks_lengthen_the_interval_until_a_smaller_write_is_full() {
         let mut interval = WriteInterval::default();
-        interval.record_latency(Duration::from_millis(240));
         let elapsed = Duration::from_millis(8);
-        let intervals_ms =
-            [8, 32, 128].map(|it| interval.compute_interval(it, elapsed).as_millis());
-        assert_eq!(intervals_ms, [10, 4, 1]);
+        for (path_length, expected_ms) in
+            [(0, [1; 3]), (10, [1; 3]), (13, [8, 4, 1]), (32, [16, 4, 1])]
+        {
+            interval.record_block(path_length);
+            let intervals_ms =
+                [1, 32, 128].map(|it| interval.compute_interval(it, elapsed).as_millis());
+            assert_eq!(intervals_ms, expected_ms, "with {path_length} siblings");
+        }
     }
 }
