@@ -8,8 +8,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dimora_client::{Client, ClientError, DetailsKeyring, read_wall_clock};
+use dimora_client::{Client, ClientError, DetailsKeyring, map_in_parallel, read_wall_clock};
 use dimora_types::{Label, Timestamp, TransferId, compute_ciphertext_length, measure_encoded_len};
+use futures::future::OptionFuture;
 use tokio::task::{AbortHandle, JoinHandle, spawn_blocking};
 
 use super::error::{ImportError, Problem};
@@ -57,6 +58,13 @@ struct PendingRequest {
     _abort_guard: AbortGuard,
 }
 
+/// A request that has its reports. They get their settlement days while later requests are sent.
+struct AnsweredRequest {
+    instructions: Vec<Instruction>,
+    task: JoinHandle<Vec<TransferReport>>,
+    _abort_guard: AbortGuard,
+}
+
 struct AbortGuard(AbortHandle);
 
 impl Drop for AbortGuard {
@@ -68,8 +76,10 @@ impl Drop for AbortGuard {
 pub struct Submission {
     keyring: DetailsKeyring,
     instructions: Box<dyn Iterator<Item = io::Result<Instruction>> + Send>,
-    builder: TransferBuilder,
+    builder: Arc<TransferBuilder>,
     pending_requests: VecDeque<PendingRequest>,
+    /// They precede `pending_requests` in the file.
+    answered_requests: VecDeque<AnsweredRequest>,
     /// Another request is sent while `pending_requests` have no more bytes than this.
     window_bytes: usize,
     /// Once it is set, the rest of the file is reported as not sent, with this message.
@@ -170,8 +180,9 @@ impl Submission {
                 .keyring()
                 .with_overload_retries_for(banks.client().timeout() * OVERLOAD_TIMEOUT_FACTOR),
             instructions: Box::new(file.into_instructions().map_err(ImportError::from)?),
-            builder,
+            builder: builder.into(),
             pending_requests: VecDeque::new(),
+            answered_requests: VecDeque::new(),
             window_bytes: 0,
             stop_message: None,
             counts: StatusCounts::default(),
@@ -196,24 +207,9 @@ impl Submission {
     pub async fn send_next_requests(
         &mut self,
     ) -> io::Result<Option<Vec<(Instruction, TransferReport)>>> {
-        while self.stop_message.is_none()
-            && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
-            && count_bytes(self.pending_requests.iter()) <= self.window_bytes
-            && let Some(instructions) = self.read_instructions()?
-        {
-            self.send_request(instructions);
-        }
-        let (instructions, reports) = if let Some(request) = self.pending_requests.pop_front() {
-            let (reports, latency) = request.task.await?;
-            self.window_bytes = compute_window_bytes(
-                request.concurrent_bytes,
-                latency,
-                self.keyring.client().timeout(),
-            );
-            if reports.iter().any(|report| report.failure.is_some()) {
-                self.stop_sending("an earlier request got no receipt");
-            }
-            (request.instructions, reports)
+        let answer = self.wait_for_reports().await?;
+        let (instructions, reports) = if let Some(answer) = answer {
+            answer
         } else if let Some(instructions) = self.read_instructions()? {
             let message = self.stop_message.clone().unwrap_or_default();
             let report = |item: &Instruction| {
@@ -230,6 +226,58 @@ impl Submission {
         Ok(Some(instructions.into_iter().zip(reports).collect()))
     }
 
+    /// Keeps the window full until the oldest request has its reports. Returns `None` if there is none.
+    async fn wait_for_reports(
+        &mut self,
+    ) -> io::Result<Option<(Vec<Instruction>, Vec<TransferReport>)>> {
+        loop {
+            while self.stop_message.is_none()
+                && self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
+                && count_bytes(self.pending_requests.iter()) <= self.window_bytes
+                && let Some(instructions) = self.read_instructions()?
+            {
+                self.send_request(instructions).await?;
+            }
+            let has_room = self.answered_requests.len() < MAX_PENDING_REQUEST_COUNT;
+            let answered = self.answered_requests.front_mut().map(|it| &mut it.task);
+            let pending = self.pending_requests.front_mut().filter(|_| has_room);
+            tokio::select! {
+                biased;
+                Some(reports) = OptionFuture::from(answered) => {
+                    let request = self.answered_requests.pop_front();
+                    return Ok(request.map(|it| it.instructions).zip(Some(reports?)));
+                }
+                Some(answer) = OptionFuture::from(pending.map(|it| &mut it.task)) => {
+                    let (reports, latency) = answer?;
+                    self.handle_answer(reports, latency);
+                }
+                else => return Ok(None),
+            }
+        }
+    }
+
+    /// `reports` are those of the oldest pending request, which has taken `latency`.
+    fn handle_answer(&mut self, mut reports: Vec<TransferReport>, latency: Duration) {
+        let request = (self.pending_requests.pop_front()).expect("its task has answered");
+        let (client, format) = (self.keyring.client().clone(), self.builder.format);
+        self.window_bytes =
+            compute_window_bytes(request.concurrent_bytes, latency, client.timeout());
+        if reports.iter().any(|report| report.failure.is_some()) {
+            self.stop_sending("an earlier request got no receipt");
+        }
+        let task = tokio::spawn(async move {
+            if format == FileFormat::Iso20022 {
+                add_settlement_days(&client, reports.iter_mut().collect()).await;
+            }
+            reports
+        });
+        self.answered_requests.push_back(AnsweredRequest {
+            instructions: request.instructions,
+            _abort_guard: AbortGuard(task.abort_handle()),
+            task,
+        });
+    }
+
     fn read_instructions(&mut self) -> io::Result<Option<Vec<Instruction>>> {
         let mut instructions = Vec::new();
         let mut details_bytes = 0;
@@ -243,28 +291,24 @@ impl Submission {
         Ok((!instructions.is_empty()).then_some(instructions))
     }
 
-    fn send_request(&mut self, instructions: Vec<Instruction>) {
-        let items = instructions
-            .iter()
-            .map(|it| self.builder.build_transfer(it));
-        let items: Vec<_> = items.collect();
+    async fn send_request(&mut self, instructions: Vec<Instruction>) -> io::Result<()> {
+        let builder = self.builder.clone();
+        let pairs = map_in_parallel(instructions, move |it| (builder.build_transfer(&it), it));
+        let pairs = pairs.await.map_err(io::Error::other)?;
+        let (items, instructions): (Vec<_>, Vec<_>) = pairs.into_iter().unzip();
         let byte_count = items
             .iter()
             .map(|it| measure_encoded_len(&it.transfer))
             .chain(instructions.iter().map(measure_sealed_details))
             .sum();
-        let (keyring, format) = (self.keyring.clone(), self.builder.format);
+        let keyring = self.keyring.clone();
         let unanswered_requests =
             (self.pending_requests.iter()).filter(|it| !it.task.is_finished());
         let concurrent_bytes = count_bytes(unanswered_requests) + byte_count;
         let sent_at = Instant::now();
         let task = tokio::spawn(async move {
-            let mut reports = send_unless_suspended(&keyring, items).await;
-            let latency = sent_at.elapsed();
-            if format == FileFormat::Iso20022 {
-                add_settlement_days(keyring.client(), reports.iter_mut().collect()).await;
-            }
-            (reports, latency)
+            let reports = send_unless_suspended(&keyring, items).await;
+            (reports, sent_at.elapsed())
         });
         self.pending_requests.push_back(PendingRequest {
             instructions,
@@ -273,6 +317,7 @@ impl Submission {
             _abort_guard: AbortGuard(task.abort_handle()),
             task,
         });
+        Ok(())
     }
 }
 
