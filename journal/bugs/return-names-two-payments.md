@@ -21,3 +21,4 @@ in another currency than its payment's is not found, so a return that quotes its
 **Cost.** Up to 120 pages of entries, only for a message that states an identifier which its payment lacks.
 
 **Tests.** `return_with_the_end_to_end_id_of_another_payment_is_refused`, `original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned`.
+`return_that_names_two_pruned_payments_of_one_amount_is_refused` is expected to fail.

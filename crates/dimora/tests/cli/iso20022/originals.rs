@@ -161,6 +161,32 @@ fn original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned() 
     assert_eq!(payee.send_transaction(&message), "ACSC");
 }
 
+/// Nothing that the nodes still hold has the identifiers of either payment.
+#[test]
+#[should_panic(expected = "a return that names two pruned payments has settled")]
+fn return_that_names_two_pruned_payments_of_one_amount_is_refused() {
+    let fixture = start_cluster_with_pruning_nodes(4);
+    let [payer, payee] = start_gateways(&fixture);
+    for number in [1, 2] {
+        let payment = build_pacs008(&build_payment(number, PAYEE, ""));
+        assert_eq!(payer.send_transaction(&payment), "ACSC");
+    }
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
+    let height = send_payment(&fixture);
+    (0..4).for_each(|node| wait_until_pruned(&fixture, node, height));
+    let original = format!(
+        "<OrgnlEndToEndId>E2</OrgnlEndToEndId>{}{}{}",
+        format_uetr(1),
+        build_agent("InstdAgt", PAYER),
+        quote_amount("EUR", "10")
+    );
+    assert_ne!(
+        payee.send_transaction(&build_return("R1", &original, "10")),
+        "ACSC",
+        "a return that names two pruned payments has settled"
+    );
+}
+
 #[test]
 fn original_just_after_the_pruned_entries_is_compared() {
     let fixture = start_cluster_with_pruning_nodes(4);
