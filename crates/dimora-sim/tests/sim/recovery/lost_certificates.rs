@@ -176,6 +176,8 @@ fn rejoining_node_votes_if_its_missing_blocks_have_no_proof() -> TestResult {
             simulation.crash_node(*node, CrashKind::Kill);
         }
         filters.iter().for_each(|(id, handle)| handle.stop(*id));
+        // The votes that are still in transit would form a commit certificate.
+        simulation.run_for(from_s(1))?;
         restarted.iter().for_each(|it| simulation.start_node(*it));
         let has_caught_up = |it: &Simulation| get_block_height(it, lagging) > end_height;
         assert!(simulation.run_until(from_s(10), has_caught_up)?);
