@@ -7,6 +7,7 @@
 mod archiving;
 mod file_checks;
 mod id_prefetch;
+mod lagging_peers;
 mod pacing;
 mod page_exchange;
 mod peer_queues;

@@ -9,6 +9,7 @@ use dimora_storage::{LOW_SPACE_PERCENT, Maintenance, Reader, ScrubStep, StorageE
 use dimora_types::Height;
 use tokio_util::sync::CancellationToken;
 
+use super::lagging_peers::LaggingPeers;
 use super::pacing::{IDLE_INTERVAL, STOP_POLL_INTERVAL};
 use super::peer_repairs::PeerRepairs;
 use crate::context::Context;
@@ -32,6 +33,7 @@ pub(super) struct MaintenanceTasks {
     maintenance: Maintenance,
     repairs: PeerRepairs,
     reader: Reader,
+    lagging_peers: LaggingPeers,
     scrub_bytes_per_s: f64,
     unrepaired_count: i64,
     retry_delay: Duration,
@@ -59,6 +61,7 @@ impl MaintenanceTasks {
             maintenance,
             repairs,
             reader,
+            lagging_peers: LaggingPeers::default(),
             scrub_bytes_per_s,
             unrepaired_count: 0,
             retry_delay: MIN_PASS_DELAY,
@@ -138,6 +141,9 @@ impl MaintenanceTasks {
         let quorum = self.context.cluster.committee().quorum();
         let replicated_height = self.context.metrics.service.find_replicated_height(quorum);
         self.maintenance.set_replicated_height(replicated_height);
+        let nodes = &self.context.get_status().nodes;
+        let next_height = self.lagging_peers.find_next_height(nodes, Instant::now());
+        self.maintenance.set_peer_next_height(next_height);
         let has_moved = self.maintenance.process_sealed_segments()?;
         Ok(if has_moved {
             Duration::ZERO

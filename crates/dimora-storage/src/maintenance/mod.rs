@@ -118,6 +118,14 @@ impl Maintenance {
         }
     }
 
+    /// Takes the lowest next block of the peers that may still fetch blocks, or `Height::MAX`. While it has space,
+    /// the node keeps a bounded number of further segments for them.
+    pub fn set_peer_next_height(&mut self, height: Height) {
+        if let Some(pruner) = &mut self.pruner {
+            pruner.set_peer_next_height(height);
+        }
+    }
+
     pub fn get_disk_space(&self) -> Result<Option<DiskSpace>> {
         self.reader
             .log

@@ -14,12 +14,18 @@ use crate::layout::{PRUNED_MARKER_NAME, SEGMENT_NAMES};
 use crate::log::ArchiveList;
 use crate::reader::Reader;
 
+/// The segments that are kept for a lagging peer are at most this multiple of the local log, and this many bytes.
+const MAX_HELD_LOG_MULTIPLE: usize = 3;
+const MAX_HELD_BYTES: u64 = 4 << 30;
+
 pub(super) struct Pruner {
     reader: Reader,
     local_segment_count: usize,
     permission: PruningPermission,
     /// See [`super::Maintenance::set_replicated_height`].
     replicated_height: Height,
+    /// See [`super::Maintenance::set_peer_next_height`].
+    peer_next_height: Height,
 }
 
 impl Pruner {
@@ -36,6 +42,7 @@ impl Pruner {
             local_segment_count,
             permission: PruningPermission::UNLIMITED,
             replicated_height: 0,
+            peer_next_height: Height::MAX,
         })
     }
 
@@ -46,6 +53,10 @@ impl Pruner {
 
     pub fn set_replicated_height(&mut self, height: Height) {
         self.replicated_height = height;
+    }
+
+    pub fn set_peer_next_height(&mut self, height: Height) {
+        self.peer_next_height = height;
     }
 
     /// Records whether blocks are missing that the rule has not released, as after a restore of a snapshot.
@@ -79,7 +90,7 @@ impl Pruner {
     /// Returns true if it has deleted a segment.
     pub fn prune_next_segment(&self) -> Result<bool> {
         let ranges = list_excess_segments(&self.reader, self.local_segment_count)?;
-        let Some(heights) = ranges.first().filter(|it| self.can_delete(it)) else {
+        let Some(heights) = ranges.first().filter(|it| self.can_delete(it, &ranges)) else {
             return Ok(false);
         };
         if let Err(error) = set_pruned_marker(&self.reader, true) {
@@ -106,7 +117,7 @@ impl Pruner {
         removal.map(|()| true)
     }
 
-    fn can_delete(&self, heights: &Range<Height>) -> bool {
+    fn can_delete(&self, heights: &Range<Height>, excess_segments: &[Range<Height>]) -> bool {
         let reader = &self.reader;
         // The rebuild starts at block 1, which the peers may be deleting too.
         let awaits_rebuild = reader.can_replay_log() && reader.lacks_derived_history();
@@ -115,9 +126,19 @@ impl Pruner {
         let unreplicated_end = heights.end.min(self.replicated_height.saturating_sub(1));
         let awaits_peers = unreplicated_end > heights.start
             && !self.is_released(self.permission.restrict_to_all_nodes(), unreplicated_end, 0);
+        let awaits_catch_up =
+            heights.end > self.peer_next_height && !self.exceeds_held_limit(excess_segments);
         // Neither a false claim nor a slow rebuild may fill the disk.
-        (!awaits_rebuild && !awaits_peers || self.is_disk_nearly_full())
+        (!awaits_rebuild && !awaits_peers && !awaits_catch_up || self.is_disk_nearly_full())
             && self.is_released(self.permission, heights.end, 0)
+    }
+
+    /// Returns true if more of `excess_segments` are released than a peer may make this node keep.
+    fn exceeds_held_limit(&self, excess_segments: &[Range<Height>]) -> bool {
+        let max_count = (MAX_HELD_LOG_MULTIPLE * self.local_segment_count)
+            .min((MAX_HELD_BYTES / self.reader.settings.options.segment_bytes) as usize);
+        (excess_segments.get(max_count))
+            .is_some_and(|it| self.is_released(self.permission, it.end, 0))
     }
 
     fn is_disk_nearly_full(&self) -> bool {

@@ -210,6 +210,37 @@ fn named_node_keeps_the_blocks_that_too_few_peers_hold_while_it_has_space() {
 }
 
 #[test]
+fn node_keeps_a_bounded_log_for_a_lagging_peer_while_it_has_space() {
+    let (script, disk) = (Script::new(80), FaultyDisk::default());
+    disk.set_available_percent(50);
+    let cluster = &script.cluster.file;
+    let mut store = Store::open(Arc::new(disk.clone()), cluster, create_options()).unwrap();
+    script.advance_store(&mut store, 80);
+    let retention = Retention::Prune {
+        local_segment_count: 2,
+    };
+    let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+    let mut prune_for_peer = |next_height| {
+        maintenance.set_peer_next_height(next_height);
+        while maintenance.process_sealed_segments().unwrap() {}
+        store.reader.get_first_height()
+    };
+    let bounded_height = prune_for_peer(1);
+    assert!(bounded_height > 1, "a false claim keeps the whole log");
+    assert_eq!(prune_for_peer(bounded_height), bounded_height);
+    let next_height = bounded_height + 6;
+    let first_height = prune_for_peer(next_height);
+    assert!(
+        (bounded_height + 1..=next_height).contains(&first_height),
+        "{first_height}"
+    );
+    disk.set_available_percent(4);
+    let unheld_height = prune_for_peer(next_height);
+    assert!(unheld_height > next_height, "{unheld_height}");
+    assert_eq!(prune_for_peer(u64::MAX), unheld_height);
+}
+
+#[test]
 fn named_node_prunes_wherever_the_peers_logs_start_among_the_released_blocks() {
     let script = Script::new(40);
     let retention = Retention::Prune {
