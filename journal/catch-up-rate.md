@@ -59,3 +59,56 @@ A node still votes from 1,024 blocks behind, which is 20 s at this pace. It coun
 
 With the same catch-up and the four nodes on one disk, shortened to 100 s, the longest wait was 498 ms, and the generator's lateness 1.4 ms at p99. The host withheld 47 s of processor time instead of 210.
 So the 6.0 s did not recur, and their cause remains unknown. `time-ordered-ids.md` shows that this kind of disk slows down after sustained writes. A returning node no longer votes from 1,024 blocks behind (`bugs/votes-while-behind.md`).
+
+## When the live batches take half of the link
+
+At 675,000 transfers/s the live batches take 128 of a link's 240 usable MB/s, and 1 GiB of log lasts 8 s. A node that was down for 3 s gained a third of the ledger's block rate, and needed a snapshot.
+
+| limit | value |
+|---|---|
+| link, if it carries each batch once | gains 112 MB/s, so the 600 MB of 3 s down and a start of 1.7 s take 5.4 s: **7.1 s** from the start |
+| link, if the live batches are discarded | 112 MB/s of blocks against 128: never |
+| executor | gains its rate less the load: 14 s at 900,000/s, and never below 675,000/s |
+| `catch_up_mib_per_s` | 12 peers could serve 1,250 MB/s. Four returning nodes share 940 MB/s of nine peers, which is just their links |
+| a server's uplink, with four such nodes and even lanes | 114 MB/s of live batches to 8 peers, and 105 of blocks |
+| retained log | the lag is greatest when the fetches begin: 4.7 s of the 8 s here, and 6.5 s with the 3.5 s that a start takes for small transfers |
+
+**Trace.** `join/away-three-seconds.toml` has those bytes on four nodes. At 120,000 of its transfers/s (147 MB/s), the returning node received 190 to 240 MB/s, and gained 0 to 32 blocks per second against the ledger's 45,
+mostly in steps of exactly 32. I had expected the discarded live batches to be the cause. They were one of four.
+
+| cause | change |
+|---|---|
+| A timeout asked an idle peer for 32 blocks, 100 MB here, highest first. That took seconds, so the next timeouts put the same copy on every link | a retry has the length of one range. It grows fourfold per timeout only while the next block has no proof. The first ranges have 2 blocks instead of 8 |
+| Up to 192 blocks behind, repair fetched every discarded batch from the peers' memory, with all below it. They keep only 32 MiB, which is 10 blocks | "recent" counts bytes too, and a declined lane is left to the ranges |
+| The live batches were discarded once a lane held two budgets | the node sends such a lane's owner `DeclineBatches`, and the owner leaves it out |
+| All ranges in flight had to fit into one lane, so each had one block: about 120 MB/s at these round trips (computed) | only the busiest lane's part must fit |
+
+A node also keeps released segments for a lagging peer: up to three times its local log, at most 4 GiB, and not on a nearly full disk. It does not ask for progress. A hostile peer could feign that, so only the bound protects the disk,
+and a peer that fetches a snapshot makes none. So one hostile or stuck peer costs every pruning node that much space.
+
+**What failed.** At first a lane was declined only while it was full. The node then received 215 MB/s and delivered 160. By reading, the stream resumed whenever a block made room, and a range's filter, which has one interval per lane, fetched the short
+runs between the gaps again. A lane now stays declined until the ranges reach the peers' last block. A trace then showed 240 MB/s of blocks with no duplicate, eviction or timeout. The other changes were not measured one by one.
+Resuming at a fixed lag was rejected: on a long link the ranges alone never get that close.
+
+The declined lanes were at first a list in the announcement. Its 4 bytes of length failed `load_beyond_the_links_is_shed`, in which no node catches up, so they became a message that a healthy node never sends.
+That test's cluster has two regimes, whatever this change does. Seeds 1 to 8 settle 222, 227, 136, 136, 220, 222, 30 and 213 requests/s without those bytes, and 140, 130, 133, 137, 214, 140, 22 and 217 with them. The test runs seed 1 against a limit of 150.
+
+**Simulated** (`busy_links.rs`: 6 MB/s on a link of 12, so the limit is about the length of the fault).
+
+| fault | up to date after: before | after | bytes received per byte of blocks: before | after |
+|---|---|---|---|---|
+| one node of 4 is down for 5 s | 156 blocks behind after 10 s | 6.1 s | 1.31 | 1.07 |
+| two of 7 | 166 blocks behind after 10 s | 8.6 s | 1.24 | 1.13 |
+| an executor stalls for 8 s | 9.5 s | 6.1 s | 1.78 | 1.04 |
+
+**Real processes**, three alternating runs of both scenarios side by side on one 32-core host, with 10 to 20 transfers per request. The load ends 20 s after the node's start.
+
+| scenario | up to date after: before | after | snapshots: before | after |
+|---|---|---|---|---|
+| `away-three-seconds` | 45.6, 29.1, 28.5 s | 25.7, 11.5, 11.5 s | 3 of 3 runs | none |
+| `site-away-three-seconds`, the later node | 21.9, 31.5, 36.7 s | 17.6, 11.0, 10.8 s | 1 of 3 runs | none |
+
+Together they overloaded that host before the fault, in both builds: 82,000 to 97,000 of the 105,000 transfers/s settled after the change, and the generators were 70 to 140 ms late at p99. So these runs say nothing about the banks' waits.
+The returning node's peak memory in the first scenario fell from 979 to 1,080 MiB to 889 to 943.
+
+**Cost.** While a peer declines its lane, a node encodes each batch once per recipient, and a small one no longer shares a write with the vote vector. A hostile peer can keep it so. Not measured.

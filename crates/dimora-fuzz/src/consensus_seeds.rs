@@ -139,6 +139,7 @@ pub fn build_peer_messages() -> Vec<PeerMessage> {
             above_height: 0,
         }),
         PeerMessage::EndOfAnswer(FetchId(1)),
+        PeerMessage::DeclineBatches,
         PeerMessage::Fetch(Fetch::Certified {
             above_heights: vec![0; 4],
         }),

@@ -79,6 +79,8 @@ pub enum PeerMessage {
     /// Asks the receiver to read the old ids of a request before it is ordered. The core ignores it and its answer.
     Prefetch(Arc<RequestKeys>),
     Prefetched(Digest),
+    /// The sender has no room for the receiver's new batches. It holds until the sender's next announcement.
+    DeclineBatches,
 }
 
 impl PeerMessage {

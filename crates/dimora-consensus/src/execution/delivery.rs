@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dimora_types::{BatchFilter, Block, Height, NodeId, RuleVersion, SignedProposal, Tip};
+use dimora_types::{
+    BatchFilter, Block, Height, NodeId, RuleVersion, SignedBatch, SignedProposal, Tip,
+};
 
 use super::committed::{CommitProof, CommittedProposals};
 use crate::agreement::ProposalStore;
@@ -27,6 +29,25 @@ const RECENT_BLOCK_BYTES: usize = 32 << 20;
 /// The last blocks, whose mean size shows a rise of the load.
 const MEAN_BLOCK_COUNT: usize = 16;
 
+#[derive(Clone, Copy, Debug)]
+pub struct BlockSize {
+    pub total_bytes: usize,
+    /// The part of the lane that has the most bytes in the block.
+    pub max_lane_bytes: usize,
+}
+
+impl BlockSize {
+    fn measure_lanes(lanes: &[Vec<Arc<SignedBatch>>]) -> Self {
+        let lane_sizes = lanes
+            .iter()
+            .map(|batches| batches.iter().map(|it| it.payload_bytes()).sum());
+        Self {
+            total_bytes: lane_sizes.clone().sum(),
+            max_lane_bytes: lane_sizes.max().unwrap_or(0),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct Delivery {
     /// The proposal of the last block.
@@ -38,7 +59,7 @@ pub struct Delivery {
     /// The highest delivered block that a commit certificate is known to cover.
     agreed_height: Height,
     /// The proposal and the size of each recent block.
-    recent: VecDeque<(Arc<SignedProposal>, usize)>,
+    recent: VecDeque<(Arc<SignedProposal>, BlockSize)>,
     recent_bytes: usize,
 }
 
@@ -85,16 +106,24 @@ impl Delivery {
 
     /// Returns true if the peers may still hold the next block in memory.
     pub fn is_next_block_recent(&self) -> bool {
-        self.committed_height() < self.tip.height + RECENT_BLOCK_COUNT as Height
+        self.committed_height() < self.tip.height + self.estimate_recent_block_count()
     }
 
     /// Returns the mean size of the recent blocks, or that of the last few if the load has risen.
-    pub fn get_mean_block_bytes(&self) -> Option<usize> {
-        let sizes = self.recent.iter().rev().take(MEAN_BLOCK_COUNT);
-        let block_count = sizes.len();
-        let total_bytes: usize = sizes.map(|(_, size_bytes)| size_bytes).sum();
-        let last_mean_bytes = total_bytes.checked_div(block_count)?;
-        Some(last_mean_bytes.max(self.recent_bytes / self.recent.len()))
+    pub fn get_mean_block_size(&self) -> Option<BlockSize> {
+        let compute_mean = |get_bytes: fn(&BlockSize) -> usize| {
+            let means = [MEAN_BLOCK_COUNT, RECENT_BLOCK_COUNT].map(|max_count| {
+                let sizes = self.recent.iter().rev().take(max_count);
+                let block_count = sizes.len();
+                let total_bytes: usize = sizes.map(|(_, size)| get_bytes(size)).sum();
+                total_bytes.checked_div(block_count)
+            });
+            means.into_iter().flatten().max()
+        };
+        Some(BlockSize {
+            total_bytes: compute_mean(|size| size.total_bytes)?,
+            max_lane_bytes: compute_mean(|size| size.max_lane_bytes)?,
+        })
     }
 
     /// Returns how many blocks of the recent size a node keeps in memory for its peers.
@@ -228,29 +257,25 @@ impl Delivery {
             Availability::Forked => return Err(HaltReason::Forked { height }),
         }
         let batches = lanes.deliver_cut(env, &proposal.cut, outbox);
+        let size = BlockSize::measure_lanes(&batches);
         let block = Arc::new(Block::assemble(proposal, batches));
         if self.committed.remove(height) == Some(CommitProof::Votes) {
             self.agreed_height = height;
         }
         self.tip = block.proposal.tip();
         lanes.record_block(&block);
-        self.retain_recent(&block, lanes);
+        self.retain_recent(&block, size, lanes);
         outbox.writes_mut().blocks.push(block.clone());
         Ok(Some(block))
     }
 
-    fn retain_recent(&mut self, block: &Block, lanes: &mut Lanes) {
-        let size_bytes = block
-            .batches
-            .iter()
-            .map(|batch| batch.payload_bytes())
-            .sum();
-        self.recent.push_back((block.proposal.clone(), size_bytes));
-        self.recent_bytes += size_bytes;
+    fn retain_recent(&mut self, block: &Block, size: BlockSize, lanes: &mut Lanes) {
+        self.recent.push_back((block.proposal.clone(), size));
+        self.recent_bytes += size.total_bytes;
         while (self.recent.len() > RECENT_BLOCK_COUNT || self.recent_bytes > RECENT_BLOCK_BYTES)
-            && let Some((proposal, size_bytes)) = self.recent.pop_front()
+            && let Some((proposal, size)) = self.recent.pop_front()
         {
-            self.recent_bytes -= size_bytes;
+            self.recent_bytes -= size.total_bytes;
             lanes.drop_delivered(&proposal.cut);
         }
     }

@@ -20,7 +20,7 @@ use crate::lanes::{Lane, Lanes};
 use crate::notice::{Notice, Notices};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-pub use delivery::Delivery;
+pub use delivery::{BlockSize, Delivery};
 pub use replies::ReplyCollector;
 
 /// Half a window of blocks, and at least this many, may be on their way to the disk or in the

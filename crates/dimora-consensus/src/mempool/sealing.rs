@@ -35,6 +35,7 @@ impl Mempool {
         &mut self,
         env: &Environment,
         lanes: &mut Lanes,
+        recipients: &[Recipient],
         outbox: &mut Outbox,
     ) -> Notices {
         self.sealed_at = env.uptime();
@@ -48,7 +49,9 @@ impl Mempool {
                 compute_window_bytes(compute_batch_size(&batch), batch.operation_count());
             (self.window).record_batch(batch.height(), byte_count, env.running_time());
             notices.append(lanes.append_own_batch(env, batch.clone(), outbox));
-            outbox.send_after_commit(Recipient::All, PeerMessage::Batch(batch));
+            for recipient in recipients {
+                outbox.send_after_commit(*recipient, PeerMessage::Batch(batch.clone()));
+            }
             if self.queue.is_empty() {
                 break;
             }

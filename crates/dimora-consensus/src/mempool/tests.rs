@@ -59,7 +59,7 @@ impl Fixture {
     fn seal_batch(&mut self) -> usize {
         let _ = self
             .mempool
-            .seal_batches(&self.env, &mut self.lanes, &mut Outbox::default());
+            .seal_batches(&self.env, &mut self.lanes, &[], &mut Outbox::default());
         let lane = self.lanes.own(&self.env);
         lane.store().find(lane.tip()).unwrap().requests().len()
     }

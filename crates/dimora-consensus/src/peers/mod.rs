@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use dimora_types::{Committee, NodeId, Progress, SignedVoteVector};
 
-use crate::api::Event;
+use crate::api::{Event, Recipient};
 use crate::environment::{Environment, MessageResult};
 use crate::outbox::Outbox;
 pub use clocks::Clocks;
@@ -69,6 +69,22 @@ impl Peers {
     pub fn count_voting_nodes(&self, env: &Environment, uptime: Duration) -> usize {
         let voting_peers = self.peers.iter().filter(|peer| peer.is_voting(uptime));
         voting_peers.count() + usize::from(env.is_voting())
+    }
+
+    pub fn record_declined_batches(&mut self, from: NodeId) {
+        self.peers[from.index()].has_declined_batches = true;
+    }
+
+    /// Returns the recipients of this node's new batches: all peers but those that decline its lane.
+    pub fn list_batch_recipients(&self, env: &Environment) -> Vec<Recipient> {
+        let has_declined =
+            |peer: &Peer| peer.has_declined_batches && peer.get_progress(env.uptime()).is_some();
+        if !self.peers.iter().any(has_declined) {
+            return vec![Recipient::All];
+        }
+        let recipients =
+            (self.iter()).filter(|(node, peer)| *node != env.node && !has_declined(peer));
+        recipients.map(|(node, _)| Recipient::Node(node)).collect()
     }
 
     /// Returns the peers whose key two processes are using.

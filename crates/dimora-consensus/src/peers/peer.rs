@@ -29,6 +29,8 @@ pub struct Peer {
     pub(super) vote_vector: Option<Arc<SignedVoteVector>>,
     /// The newest announcement, and the uptime at which it arrived.
     progress: Option<(Arc<Progress>, Duration)>,
+    /// Set if the peer has declined this node's new batches since that announcement.
+    pub(super) has_declined_batches: bool,
     pub(super) invalid_message_count: u64,
 
     processes: PeerProcesses,
@@ -71,6 +73,7 @@ impl Peer {
         let sync_duration = Duration::from_millis(progress.sync_ms);
         self.sync.record_sample(sync_duration, uptime);
         self.progress = Some((progress, uptime));
+        self.has_declined_batches = false;
         if let Some(age) = self.measure_echo_age(own_node, uptime) {
             self.round_trip.record_sample(age, uptime);
             self.long_term_round_trip.record_sample(age, uptime);

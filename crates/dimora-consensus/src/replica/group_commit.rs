@@ -71,7 +71,10 @@ impl Replica {
     fn seal_batches(&mut self) {
         let deadline = self.mempool.get_seal_deadline(borrow_local_state!(self));
         if deadline.is_some_and(|deadline| deadline <= self.env.uptime()) {
-            let notices = (self.mempool).seal_batches(&self.env, &mut self.lanes, &mut self.outbox);
+            let Self { env, peers, .. } = self;
+            let recipients = peers.list_batch_recipients(env);
+            let notices =
+                (self.mempool).seal_batches(env, &mut self.lanes, &recipients, &mut self.outbox);
             self.dispatch(notices);
         }
     }

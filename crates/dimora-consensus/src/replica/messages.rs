@@ -70,6 +70,7 @@ impl Replica {
             } => self.handle_block(&proposal, certificate)?,
             PeerMessage::Fetch(fetch) => self.handle_fetch(from, fetch)?,
             PeerMessage::EndOfAnswer(id) => self.synchronizer.handle_end_of_answer(env, from, id),
+            PeerMessage::DeclineBatches => self.peers.record_declined_batches(from),
             PeerMessage::Probe { nonce } => self.handle_probe(from, nonce),
             PeerMessage::ProbeResponse(response) => self.handle_probe_response(from, &response)?,
             // The node's other services handle these.

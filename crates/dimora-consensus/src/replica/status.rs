@@ -24,6 +24,11 @@ impl Replica {
         self.restart_timer(Timer::Progress);
         let message = PeerMessage::Progress(Arc::new(self.build_progress()));
         self.outbox.send_now(Recipient::All, message);
+        for owner in self.synchronizer.block_sync().declined_lanes() {
+            if *owner != self.env.node {
+                (self.outbox).send_now(Recipient::Node(*owner), PeerMessage::DeclineBatches);
+            }
+        }
     }
 
     fn build_progress(&self) -> Progress {

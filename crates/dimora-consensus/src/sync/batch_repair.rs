@@ -48,6 +48,10 @@ impl BatchRepair {
         &self.timer
     }
 
+    pub fn reset_timer(&mut self) {
+        self.timer.reset();
+    }
+
     pub fn record_streaming(&mut self, env: &Environment) {
         self.streaming_until = env.uptime() + STREAM_TIMEOUT;
     }

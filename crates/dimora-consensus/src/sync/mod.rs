@@ -60,6 +60,7 @@ impl Synchronizer {
     pub fn fetch_blocks(&mut self, local: LocalState, outbox: &mut Outbox) {
         self.block_sync
             .fetch_blocks(local, &mut self.flow_controls, outbox);
+        self.block_sync.update_declined_lanes(local);
     }
 
     /// Call it at each tick, after [`Self::fetch_blocks`].
@@ -72,15 +73,20 @@ impl Synchronizer {
         }
         self.repair
             .fetch_certificates(local, &self.flow_controls, outbox);
-        // A node that is far behind discards the live batches, and each fetch of one would bring all that
+        // A declined lane always lacks its newest batch, and each fetch of one would bring all that
         // the peer has in memory, outside its budget for catch-up.
         let block_sync = &self.block_sync;
-        let is_gap_on_disk =
-            block_sync.is_active() || block_sync.is_far_behind() && block_sync.needs_ranges();
+        let is_gap_on_disk = block_sync.is_active() || !block_sync.declined_lanes().is_empty();
         let is_gap_in_memory = !is_gap_on_disk || local.delivery().is_next_block_recent();
         if is_gap_in_memory && !block_sync.is_paused() {
+            let is_advancing =
+                block_sync.is_active() || local.execution.is_busy(local.env, local.lanes);
+            let skipped_lanes = match is_advancing {
+                true => block_sync.declined_lanes(),
+                false => &[],
+            };
             self.repair
-                .fetch_chains(local, &mut self.flow_controls, outbox);
+                .fetch_chains(local, skipped_lanes, &mut self.flow_controls, outbox);
         }
     }
 

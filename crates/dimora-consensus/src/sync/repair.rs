@@ -86,10 +86,11 @@ impl Repair {
         self.fetch_lane_certificates(local, flow_controls, outbox);
     }
 
-    /// Sends the fetches that are under flow control: committed proposals, and batches.
+    /// Sends the fetches that are under flow control: committed proposals, and batches outside `skipped_lanes`.
     pub fn fetch_chains(
         &mut self,
         local: LocalState,
+        skipped_lanes: &[NodeId],
         flow_controls: &mut FlowControls,
         outbox: &mut Outbox,
     ) {
@@ -101,10 +102,10 @@ impl Repair {
         );
         self.fetch_ancestors(local, flow_controls, outbox);
         for owner in self.lane_order.clone() {
-            if self
-                .get_lane_repair(owner)
-                .fetch_batches(local, flow_controls, outbox)
-            {
+            let repair = self.get_lane_repair(owner);
+            if skipped_lanes.contains(&owner) {
+                repair.reset_timer();
+            } else if repair.fetch_batches(local, flow_controls, outbox) {
                 self.lane_order.sort_by_key(|other| *other == owner);
             }
         }

@@ -11,7 +11,7 @@ mod stall;
 
 use std::time::Duration;
 
-use dimora_types::{Height, InstanceId, Progress};
+use dimora_types::{Height, InstanceId, NodeId, Progress};
 
 use super::flow_control::FlowControls;
 use crate::execution::Delivery;
@@ -71,6 +71,7 @@ pub struct BlockSync {
     /// Set if f+1 peers claim a commit certificate that covers the next block. A restart loses them.
     is_next_block_committed: bool,
     is_pause_requested: bool,
+    declined_lanes: Vec<NodeId>,
 }
 
 impl BlockSync {
@@ -90,6 +91,7 @@ impl BlockSync {
             needs_ranges: false,
             is_next_block_committed: false,
             is_pause_requested: false,
+            declined_lanes: Vec::new(),
         }
     }
 
@@ -108,6 +110,27 @@ impl BlockSync {
     /// no commit certificate covers those blocks: they may have no other proof, and the next commit may need it.
     pub fn is_rejoining(&self) -> bool {
         self.is_rejoining && self.needs_ranges && self.is_next_block_committed
+    }
+
+    /// Returns the lanes whose live batches this node would discard and fetch again. Under a high load they would
+    /// leave too little of its link to the ranges.
+    pub fn declined_lanes(&self) -> &[NodeId] {
+        &self.declined_lanes
+    }
+
+    /// A full lane stays declined until the ranges reach the peers' last block. A stream that resumed whenever the
+    /// lane had room would leave many short gaps, and a range fetches the batches between them too.
+    pub(super) fn update_declined_lanes(&mut self, local: LocalState) {
+        let is_gap_requested = self.sources.get_requested_height() >= Some(self.target_height);
+        let is_declined = |owner: &NodeId| {
+            self.is_far_behind
+                || local.lanes[owner.index()].count_free_bytes(&local.env.config) == 0
+                || !is_gap_requested && self.declined_lanes.contains(owner)
+        };
+        let owners = local.env.committee.nodes();
+        self.declined_lanes = owners
+            .filter(|it| self.needs_ranges && is_declined(it))
+            .collect();
     }
 
     pub fn target_height(&self) -> Height {
@@ -214,20 +237,23 @@ impl BlockSync {
                 .fetch_next_proposals(local, &self.sources, flow_controls, outbox);
         }
         if needs_ranges {
-            let range_length = self.sizer.compute_range_length(&RangeLimits {
-                mean_block_bytes: delivery.get_mean_block_bytes(),
-                lane_budget_bytes: local.env.config.lane_budget_bytes,
-                kept_proposal_count: delivery.kept_proposal_count(),
-            });
             ranges::request_ranges(
                 local,
                 self.target_height,
-                range_length,
+                self.compute_range_length(local),
                 &mut self.sources,
                 flow_controls,
                 outbox,
             );
         }
+    }
+
+    fn compute_range_length(&self, local: LocalState) -> Height {
+        self.sizer.compute_range_length(&RangeLimits {
+            mean_block_size: local.delivery().get_mean_block_size(),
+            lane_budget_bytes: local.env.config.lane_budget_bytes,
+            kept_proposal_count: local.delivery().kept_proposal_count(),
+        })
     }
 
     /// Charges this tick to the source that the node is waiting for, and checks its timeout.
@@ -295,7 +321,14 @@ impl BlockSync {
         let is_stalled = earlier_timeout_count > 0 || has_near_gap;
         self.search
             .walk_proposals(local, is_stalled, &mut self.sources, flow_controls, outbox);
-        ranges::retry_oldest_range(local, &mut self.sources, flow_controls, outbox);
+        ranges::retry_oldest_range(
+            local,
+            self.compute_range_length(local),
+            earlier_timeout_count,
+            &mut self.sources,
+            flow_controls,
+            outbox,
+        );
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use dimora_types::Height;
 
+use crate::execution::BlockSize;
 use crate::sync::server::MAX_BLOCK_FETCH_COUNT;
 
 /// The ranges that are in flight at once.
@@ -16,19 +17,20 @@ pub const MAX_RANGE_COUNT: usize = 8;
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
 
 /// The length of a range until a block has shown its size.
-const FIRST_RANGE_LENGTH: Height = 8;
+const FIRST_RANGE_LENGTH: Height = 2;
 
 /// At any rate, a range may have this many blocks, if they fit in this many bytes.
 pub const BASE_RANGE_LENGTH: Height = 32;
 const BASE_RANGE_BYTES: usize = 2 << 20;
 
-/// All ranges in flight fit in this many byte budgets of a lane. A lane holds four budgets of certified batches.
+/// The busiest lane's part of the ranges in flight fits in this many of its byte budgets. A lane holds four budgets
+/// of certified batches.
 const MAX_WINDOW_BUDGET_COUNT: usize = 3;
 
 /// What bounds a range at present.
 pub struct RangeLimits {
     /// `None` until the node has delivered a block.
-    pub mean_block_bytes: Option<usize>,
+    pub mean_block_size: Option<BlockSize>,
     pub lane_budget_bytes: usize,
     /// How many proposals above the last block the node keeps. The ranges take up to half of them.
     pub kept_proposal_count: Height,
@@ -55,18 +57,18 @@ impl RangeSizer {
     }
 
     pub fn compute_range_length(&self, limits: &RangeLimits) -> Height {
-        let Some(block_bytes) = limits.mean_block_bytes else {
+        let Some(block_size) = limits.mean_block_size else {
             return FIRST_RANGE_LENGTH;
         };
-        let count_blocks = |byte_count: usize| (byte_count / block_bytes.max(1)) as Height;
-        let base_length = count_blocks(BASE_RANGE_BYTES).min(BASE_RANGE_LENGTH);
+        let base_length = (BASE_RANGE_BYTES / block_size.total_bytes.max(1)) as Height;
         let length_by_rate = self.count_recent_blocks() / MAX_RANGE_COUNT as Height;
         let max_window_bytes = MAX_WINDOW_BUDGET_COUNT * limits.lane_budget_bytes;
-        let max_length_by_bytes = count_blocks(max_window_bytes / MAX_RANGE_COUNT);
+        let max_length_by_bytes =
+            (max_window_bytes / MAX_RANGE_COUNT / block_size.max_lane_bytes.max(1)) as Height;
         let max_length_by_proposals = limits.kept_proposal_count / 2 / MAX_RANGE_COUNT as Height;
         length_by_rate
             .min(max_length_by_proposals)
-            .max(base_length)
+            .max(base_length.min(BASE_RANGE_LENGTH))
             .min(max_length_by_bytes)
             .clamp(1, MAX_BLOCK_FETCH_COUNT.into())
     }
@@ -77,12 +79,23 @@ mod tests {
     use super::*;
 
     fn compute_length(blocks_per_s: Height, mean_block_bytes: Option<usize>) -> Height {
+        compute_length_of_lanes(blocks_per_s, mean_block_bytes, 1)
+    }
+
+    fn compute_length_of_lanes(
+        blocks_per_s: Height,
+        mean_block_bytes: Option<usize>,
+        lane_count: usize,
+    ) -> Height {
         let mut sizer = RangeSizer::default();
         for tick in 0..100 {
             sizer.record_height(Duration::from_millis(25 * tick), blocks_per_s * tick / 40);
         }
         sizer.compute_range_length(&RangeLimits {
-            mean_block_bytes,
+            mean_block_size: mean_block_bytes.map(|total_bytes| BlockSize {
+                total_bytes,
+                max_lane_bytes: total_bytes / lane_count,
+            }),
             lane_budget_bytes: 12 << 20,
             kept_proposal_count: 1024,
         })
@@ -97,6 +110,12 @@ mod tests {
         assert_eq!(compute_length(10, Some(100)), 32);
         assert_eq!(compute_length(5000, Some(100)), 64);
         assert_eq!(compute_length(5000, Some(100 << 20)), 1);
+    }
+
+    #[test]
+    fn only_the_busiest_lane_limits_the_ranges_of_large_blocks() {
+        assert_eq!(compute_length_of_lanes(100, Some(3 << 20), 1), 1);
+        assert_eq!(compute_length_of_lanes(100, Some(3 << 20), 13), 5);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! A node that is new, behind or has lost data catches up, and votes only when that is safe.
 
+mod busy_links;
 mod catch_up;
 mod diagnosis;
 mod empty_disks;
