@@ -137,13 +137,15 @@ impl LaneRate {
             let greatest_rate = rates.iter().copied().fold(0.0, f64::max);
             let correct_rate = find_correct_rate(rates.into_iter());
             let exempt_rate = self.find_exempt_rate(accounts, own_index);
-            let has_busy_lane =
-                greatest_rate > self.min_limit || accounts.iter().any(|it| !it.has_credit());
+            self.exempt_limit = self.min_limit.max(exempt_rate * EXEMPT_RATE_FACTOR);
+            let has_busy_lane = greatest_rate > self.exempt_limit
+                || accounts
+                    .iter()
+                    .any(|it| !it.has_credit() && it.recent_rate > self.exempt_limit);
             self.adjust_limit(
                 has_busy_lane.then_some(greatest_rate),
                 correct_rate * UNCONGESTED_RATE_FACTOR,
             );
-            self.exempt_limit = self.min_limit.max(exempt_rate * EXEMPT_RATE_FACTOR);
             self.limit = self.limit.max(self.exempt_limit);
             self.period_started_at = running_time;
             self.delay_sum = Duration::ZERO;
@@ -189,12 +191,12 @@ impl LaneRate {
         correct_demand.max(accounts[own_index].estimate_demand(limit))
     }
 
-    /// `greatest_rate` is `None` if all lanes have credit and are below `min_limit`.
+    /// `greatest_rate` is `None` if no lane is above `exempt_limit`.
     fn adjust_limit(&mut self, greatest_rate: Option<f64>, uncongested_limit: f64) {
         let delay = self.delay_sum / self.sample_count;
         let previous_delay = std::mem::replace(&mut self.previous_delay, delay);
-        // A queue that has halved needs no further decrease, and one that stands beside light lanes is
-        // not caused by their rates.
+        // A queue that has halved needs no further decrease, and one that stands beside equally busy
+        // lanes is not caused by the f busiest.
         let is_congested = previous_delay.min(delay) > TARGET_DELAY && delay >= previous_delay / 2;
         if is_congested && let Some(greatest_rate) = greatest_rate {
             let factor = TARGET_DELAY.div_duration_f64(previous_delay);

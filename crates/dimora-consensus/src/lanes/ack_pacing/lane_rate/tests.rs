@@ -155,3 +155,20 @@ fn lane_gains_nothing_by_using_the_credits_of_the_nodes_in_turn() {
     assert_eq!(certified_count / 100_000, 8);
     assert!(!fixture.rate.must_pay_for_unacked(&fixture.accounts[1]));
 }
+
+#[test]
+fn queue_beside_equally_busy_lanes_does_not_lower_the_limit() {
+    let mut fixture = Fixture::new();
+    fixture.run_lanes(0..5, [50; 4], 0);
+    fixture.run_lanes(5..8, [50; 4], 400);
+    assert_eq!(fixture.rate.limit, MAX_LIMIT);
+}
+
+#[test]
+fn backlog_of_more_than_f_lanes_lifts_the_least_limit_within_a_second() {
+    let mut fixture = Fixture::new();
+    fixture.run_lanes(0..20, [0, 0, 0, 200], 3000);
+    fixture.run_lanes(20..21, [0, 0, 200, 200], 3000);
+    let rates = fixture.run_lanes(21..22, [0, 0, 200, 200], 3000);
+    assert!(rates[2] > 7000, "{rates:?}");
+}
