@@ -11,4 +11,5 @@ mod late_primaries;
 mod lost_masters;
 mod outages;
 mod overload;
+mod site_loss;
 mod sudden_delays;
