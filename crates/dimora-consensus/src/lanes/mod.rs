@@ -28,6 +28,7 @@ use ack_pacing::AckPacer;
 pub use ack_pacing::{Backlog, LaneShare, MasterDelay};
 pub use blocks::Availability;
 pub use lane::{Lane, build_cut_certificate, build_tip_certificates, compute_batch_size};
+pub use verification::OwnLoad;
 use verification::Verifier;
 
 #[derive(Debug)]
@@ -151,9 +152,9 @@ impl Lanes {
         env: &Environment,
         master_primary: NodeId,
         peers: &Peers,
-        is_congested: bool,
+        own_load: OwnLoad,
     ) {
-        (self.verifier).assign_duties(env, master_primary, &self.lanes, peers, is_congested);
+        (self.verifier).assign_duties(env, master_primary, &self.lanes, peers, own_load);
     }
 
     /// Returns the operations per second that this node's own lane may carry whatever the other lanes queue.

@@ -69,6 +69,10 @@ impl Mempool {
         }
     }
 
+    pub fn is_execution_lagging(&self) -> bool {
+        self.execution_lag.is_lagging()
+    }
+
     pub fn count_unexecuted_blocks(&self) -> usize {
         self.resends.count_unexecuted_blocks()
     }

@@ -4,7 +4,7 @@ use dimora_types::LagReport;
 
 use super::Replica;
 use crate::api::Effect;
-use crate::lanes::Backlog;
+use crate::lanes::{Backlog, OwnLoad};
 use crate::local_state::borrow_local_state;
 use crate::timers::Timer;
 
@@ -81,9 +81,12 @@ impl Replica {
     fn limit_load(&mut self) {
         let Self { env, lanes, .. } = self;
         let master_primary = self.agreement.master().primary();
-        let is_congested = self.mempool.window().is_congested(env.running_time());
-        lanes.assign_verification(env, master_primary, &self.peers, is_congested);
         let window = self.mempool.window();
+        let own_load = OwnLoad {
+            is_congested: window.is_congested(env.running_time()),
+            is_execution_lagging: self.mempool.is_execution_lagging(),
+        };
+        lanes.assign_verification(env, master_primary, &self.peers, own_load);
         let backlog = Backlog {
             certificate_delay: (window.get_queueing_delay(env.running_time()))
                 .saturating_sub(window.get_jitter()),

@@ -2,7 +2,7 @@
 //! certificate needs f+1 verifiers.
 //!
 //! A lane's verifiers are the first voting nodes of its ranking: f+1 designated ones, and substitutes
-//! while those fall behind. One whose checks come too late withdraws.
+//! while those fall behind. One whose checks come too late, or whose executor lags, withdraws.
 
 mod lane_rates;
 mod ranking;
@@ -40,6 +40,15 @@ const HANDOVER_DURATION: Duration = Duration::from_millis(500);
 /// A node verifies whatever it has acked and not seen certified for this long. It may not see the
 /// quorum: after a restart has lost the certificates, a peer's ack can lie beyond its window.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What this node's other components show of its load.
+#[derive(Clone, Copy, Debug)]
+pub struct OwnLoad {
+    /// Set if its batches have queued in the last seconds.
+    pub is_congested: bool,
+    /// Set while it executes much later than 2f+1 others, which at most f correct nodes do.
+    pub is_execution_lagging: bool,
+}
 
 #[derive(Clone, Debug, Default)]
 struct LaneDuty {
@@ -120,7 +129,7 @@ impl Verifier {
         master_primary: NodeId,
         lanes: &[Lane],
         peers: &Peers,
-        is_congested: bool,
+        own_load: OwnLoad,
     ) {
         self.update_rankings(env, master_primary);
         let uptime = env.uptime();
@@ -132,7 +141,7 @@ impl Verifier {
             self.backlogged_until = uptime + BACKLOG_MEMORY_DURATION;
         }
         // Hostile verifiers can keep the certificates late, but that delays no check of this node.
-        let is_overloaded = is_congested && uptime < self.backlogged_until;
+        let is_overloaded = own_load.is_congested && uptime < self.backlogged_until;
         for (owner, duty) in env.committee.nodes().zip(&mut self.duties) {
             let lane = &lanes[owner.index()];
             (duty.substitutes).set_load(self.ranked_rates[owner.index()], is_overloaded);
@@ -152,6 +161,7 @@ impl Verifier {
                 || (is_substitute && !has_backlog);
             // A light lane costs too little to risk a delay.
             let is_busy = self.ranked_rates[owner.index()] > 0;
+            has_duty &= !(is_busy && own_load.is_execution_lagging);
             if has_duty && is_busy && !duty.substitutes.is_lane_waiting() {
                 let own_vote_vector = peers[env.node].vote_vector();
                 let verified_height =

@@ -12,20 +12,25 @@ use dimora_types::{BankId, NodeId, Operation, Query, SignedRequest, Submitter};
 
 use crate::support::*;
 
-/// Gives the core each result of a signature check `delay` later, and up to one tick more.
-struct DelayChecks {
+/// Gives the core each input for which `is_delayed` holds `delay` later, and up to one tick more.
+struct DelayInputs {
+    is_delayed: fn(&Input) -> bool,
     delay: Duration,
     results: VecDeque<(Duration, Input)>,
 }
 
 fn delay_checks(simulation: &Simulation, node: NodeId, delay: Duration) {
-    let results = VecDeque::new();
-    add_behavior(simulation, node, DelayChecks { delay, results });
+    let behavior = DelayInputs {
+        is_delayed: |input| matches!(input, Input::BatchVerified { .. }),
+        delay,
+        results: VecDeque::new(),
+    };
+    add_behavior(simulation, node, behavior);
 }
 
-impl Behavior for DelayChecks {
+impl Behavior for DelayInputs {
     fn filter_input(&mut self, input: Input, context: &mut Context) -> Option<Input> {
-        if !matches!(input, Input::BatchVerified { .. }) {
+        if !(self.is_delayed)(&input) {
             return Some(input);
         }
         (self.results).push_back((context.now.uptime + self.delay, input));
@@ -326,6 +331,26 @@ fn substitute_on_a_heavy_lane_leaves_soon_after_a_short_lag() -> TestResult {
     assert_eq!(list_verifiers(&mut simulation, &counts)?.len(), 3);
     simulation.run_for(from_ms(300))?;
     assert_eq!(list_verifiers(&mut simulation, &counts)?, verifiers);
+    Ok(())
+}
+
+#[test]
+fn verifier_whose_executor_lags_leaves_its_checks_to_a_substitute() -> TestResult {
+    let (mut simulation, counts) = start_heavy_lane(7)?;
+    simulation.run_for(from_ms(1500))?;
+    let verifier = list_verifiers(&mut simulation, &counts)?[0];
+    let behavior = DelayInputs {
+        is_delayed: |input| matches!(input, Input::Executed(_)),
+        delay: from_ms(800),
+        results: VecDeque::new(),
+    };
+    add_behavior(&simulation, verifier, behavior);
+    simulation.run_for(from_ms(1000))?;
+    for _ in 0..7 {
+        assert!(!list_verifiers(&mut simulation, &counts)?.contains(&verifier));
+    }
+    let waits = measure_waits(&mut simulation, HEAVY_LANE_OWNER, 5)?;
+    assert!(waits.iter().all(|wait| *wait < from_ms(100)), "{waits:?}");
     Ok(())
 }
 
