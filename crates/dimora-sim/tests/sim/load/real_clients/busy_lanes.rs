@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use dimora_sim::{Load, RealBanks, Simulation, SimulationConfig, Violation};
+use dimora_sim::{Fault, LinkConditions, Load, RealBanks, Simulation, SimulationConfig, Violation};
 
 use super::fixture::{SMALL_BANKS, count_receipts, start_banks, start_zipf_load};
 use super::outages::build_partition;
@@ -67,6 +67,45 @@ fn thirteen_nodes_carry_450_000_transfers_per_s() -> TestResult {
 #[test]
 fn four_nodes_carry_1_500_000_transfers_per_s() -> TestResult {
     check_load_settles(4, 1_500_000)
+}
+
+/// Four lanes have 1.5 times the mean of 900,000 single transfers/s, and a receipt takes 0.8 s.
+/// The budgets and the rates are 1/200 of the real ones, and no bank uses more than its home node.
+#[test]
+fn no_fixed_limit_binds_at_900_000_requests_per_s_in_uneven_lanes() -> TestResult {
+    const LOAD_SCALE: u32 = 200;
+    const STEP_COUNT: u32 = 5;
+    let mut config = SimulationConfig::new(1, 13).with_interval(from_ms(10));
+    config.bank_count = 13;
+    config.consensus.lane_budget_bytes /= LOAD_SCALE as usize;
+    config.real_banks = Some(RealBanks::default());
+    let mut simulation = Simulation::new(config);
+    let nodes: Vec<_> = simulation.committee().nodes().collect();
+    simulation.start_fault(Fault::Link {
+        sources: nodes.clone(),
+        targets: nodes,
+        conditions: LinkConditions {
+            delay: from_ms(95),
+            ..LinkConditions::default()
+        },
+    });
+    simulation.check_progress(from_s(10))?;
+    // A step would make the clients change their entry nodes, and so the lanes' shares.
+    for _ in 0..STEP_COUNT {
+        for (payers, transfers_per_s) in [(1..=4, 415_000), (5..=13, 485_000)] {
+            simulation.start_load(Load {
+                payers: Some(payers),
+                ..Load::new(f64::from(transfers_per_s / STEP_COUNT) / f64::from(LOAD_SCALE))
+            });
+        }
+        simulation.run_for(from_ms(1500))?;
+    }
+    let (start, refusal_count) = (simulation.now(), simulation.record().refusal_count);
+    simulation.run_for(from_s(2))?;
+    assert_eq!(simulation.record().refusal_count, refusal_count);
+    let wait = simulation.get_longest_wait_since(start);
+    assert!((from_ms(750)..from_s(1)).contains(&wait), "{wait:?}");
+    Ok(())
 }
 
 /// No quorum for 3 s in every 6, at a third of the capacity.

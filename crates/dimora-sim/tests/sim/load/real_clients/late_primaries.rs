@@ -219,6 +219,20 @@ fn lag_in_the_cooldown_does_not_limit_the_load_beside_hostile_lanes() -> TestRes
     check_lags(HOSTILE_LANES, &LAGS_IN_COOLDOWN, true)
 }
 
+/// Known issue: a second of 100 MB/s does not fit in a lane's eight budgets.
+#[test]
+#[should_panic(expected = "% is saved")]
+fn lag_in_the_cooldown_does_not_limit_100_mb_per_s_in_each_lane() {
+    let traffic = Traffic {
+        transfers_per_s: 96_000,
+        ..LARGE_DETAILS
+    };
+    let (saved_percent, _) =
+        measure_saved_percent(traffic, Lag::Constant { delay_ms: 0 }, true).unwrap();
+    assert!(saved_percent >= 95, "the control saves {saved_percent}%");
+    check_lags(traffic, &[Lag::Constant { delay_ms: 1000 }], true).unwrap();
+}
+
 #[test]
 fn lag_outside_the_cooldown_does_not_limit_the_load() -> TestResult {
     let lags = [
