@@ -83,7 +83,7 @@ pub use error::{ClientError, ClientErrorKind};
 pub use feed::{Credit, CreditFeed, FeedEvent};
 pub use file_lock::lock_file;
 pub use founding::{FoundingError, FoundingRound};
-pub use operations::is_registered_alias;
+pub use operations::{TransferRecords, is_registered_alias};
 pub use outcome_stream::DecidedBlock;
 pub use outcome_watch::{OutcomeSubscription, OutcomeWatch, TransferOutcome};
 pub use parallel::map_in_parallel;

@@ -14,6 +14,14 @@ use futures::future::try_join_all;
 use crate::client::{Client, Verified, read_wall_clock};
 use crate::error::ClientError;
 
+/// The answer of [`Client::get_transfers`].
+pub struct TransferRecords {
+    /// One for each key.
+    pub records: Vec<Option<TransferRecord>>,
+    /// The bank's accounts, which count the entries of `records`. It is `None` if there was no key.
+    pub accounts: Option<Verified<Vec<AccountState>>>,
+}
+
 impl Client {
     /// Pays one transfer. After an error, send the same transfer again: it executes at most once.
     /// The result is a duplicate only if another call has decided it.
@@ -114,15 +122,23 @@ impl Client {
     pub async fn get_transfers(
         &self,
         keys: &[TransferKey],
-    ) -> Result<Vec<Option<TransferRecord>>, ClientError> {
+    ) -> Result<TransferRecords, ClientError> {
         let reads = keys.chunks(MAX_TRANSFER_LOOKUP_COUNT).map(|page| {
             self.read(Query::Transfers(page.to_vec()), |outcome| match outcome {
-                Outcome::Records(records) if records.len() == page.len() => Some(records.clone()),
+                Outcome::Records(records, accounts) if records.len() == page.len() => {
+                    Some((records.clone(), accounts.clone()))
+                }
                 _ => None,
             })
         });
         let answers = try_join_all(Vec::from_iter(reads)).await?;
-        Ok(answers.into_iter().flat_map(|it| it.value).collect())
+        let records = answers.iter().flat_map(|it| &it.value.0).copied().collect();
+        let count_entries =
+            |accounts: &[AccountState]| accounts.iter().map(|it| it.entry_count).sum::<u64>();
+        let latest =
+            (answers.into_iter()).max_by_key(|it| (it.height(), count_entries(&it.value.1)));
+        let accounts = latest.map(|answer| answer.map_value(|value| value.1));
+        Ok(TransferRecords { records, accounts })
     }
 
     /// Finds a bank by name, BIC or member id. Only its id and aliases are certain to be current.

@@ -7,7 +7,6 @@ use std::collections::HashMap;
 
 use dimora_client::{Client, ClientError, read_wall_clock};
 use dimora_types::{BankId, Currency, Decision, Money, TransferKey, TransferRecord};
-use futures::future::OptionFuture;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 
 use super::error::Problem;
@@ -206,18 +205,12 @@ pub async fn check_exceptions(
         .iter()
         .map(|it| it.get_original_key(own_bank))
         .collect();
-    let has_identifiers = unread
-        .iter()
-        .any(|it| it.exception.stated.has_identifiers());
-    let (records, accounts) = futures::join!(
-        client.get_transfers(&keys),
-        OptionFuture::from(has_identifiers.then(|| client.get_accounts()))
-    );
-    for (item, record) in unread.iter_mut().zip(records?) {
+    let answer = client.get_transfers(&keys).await?;
+    for (item, record) in unread.iter_mut().zip(answer.records) {
         item.check_record(record);
     }
-    if let Some(accounts) = accounts {
-        check_identifiers(banks, accounts?, &mut unread).await?;
+    if let Some(accounts) = &answer.accounts {
+        check_identifiers(banks, accounts, &mut unread).await?;
     }
     adopt_earlier_copies(client, items).await?;
     refuse_opposite_decisions(items, own_bank);
@@ -242,7 +235,7 @@ async fn adopt_earlier_copies(
     }
     for (item, copy) in sent_items
         .into_iter()
-        .zip(client.get_transfers(&keys).await?)
+        .zip(client.get_transfers(&keys).await?.records)
     {
         if let Some(copy) = copy
             && copy.status.as_outcome().is_some()

@@ -29,19 +29,14 @@ pub(super) enum IdentifierState {
     NeedsRecall,
 }
 
-/// `items` have been compared with their records. `accounts` may have been read before those.
+/// `items` have been compared with their records. `accounts` count the entries of those.
 pub(super) async fn check_identifiers(
     banks: &BankResolver,
-    mut accounts: Verified<Vec<AccountState>>,
+    accounts: &Verified<Vec<AccountState>>,
     items: &mut [&mut CheckedException],
 ) -> Result<(), ClientError> {
-    let client = banks.client();
-    let records: Vec<_> = items.iter().filter_map(|it| it.record).collect();
-    if records.iter().any(|it| it.height >= accounts.height()) {
-        accounts = client.get_accounts().await?;
-    }
-    for currency in BTreeSet::from_iter(records.iter().map(|it| it.details.currency)) {
-        let statement = StatementReader::new(client, &accounts, currency)?;
+    for currency in BTreeSet::from_iter(items.iter().filter_map(|it| it.currency)) {
+        let statement = StatementReader::new(banks.client(), accounts, currency)?;
         let mut unread = select_items(items, IdentifierState::Unread);
         unread.retain(|it| it.currency == Some(currency));
         check_entries(banks, &statement, &mut unread).await?;

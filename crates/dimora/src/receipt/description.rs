@@ -89,7 +89,7 @@ pub fn describe_receipt(
             json!({ "kind": "guards", "conflicts": conflicts }),
             format!("The guards of {owner} are in conflict: {conflicts:?}"),
         ),
-        (Outcome::Records(records), ..) => {
+        (Outcome::Records(records, _), ..) => {
             let statuses = records
                 .iter()
                 .map(|it| it.map_or("not_found", |it| it.status.as_str()));

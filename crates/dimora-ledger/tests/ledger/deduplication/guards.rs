@@ -176,9 +176,10 @@ fn a_pending_conflict_takes_the_outcome_of_its_guard_and_never_pays() {
             let query = Query::Transfers(vec![build_key(1, 2), build_key(3, 2)]);
             let nonce = [0; 16];
             let outcome = fixture.execute_operation(1, Operation::Query { nonce, query });
-            let Outcome::Records(records) = outcome else {
+            let Outcome::Records(records, accounts) = outcome else {
                 panic!("{outcome:?}");
             };
+            assert_eq!(accounts, fixture.ledger.get_accounts(BankId(1)));
             let expected = build_similar(first_status);
             let statuses = records.iter().map(|it| it.map(|it| it.status));
             assert_eq!(Vec::from_iter(statuses), [Some(expected), None]);
