@@ -34,13 +34,15 @@ impl PendingIndex {
         Some(entry.index as usize)
     }
 
-    /// Returns an index with the hash of each of `keys`, which is nearly always that of the key.
-    pub fn guess_indexes(&self, keys: &[TransferKey]) -> Vec<usize> {
+    /// Returns for each of `keys` an index that is nearly always its own, if it has one.
+    pub fn guess_indexes(&self, keys: &[TransferKey]) -> Vec<Option<usize>> {
         let hashes = Vec::from_iter(keys.iter().map(|key| self.hash_key(key)));
-        let entries = hashes.into_iter().filter_map(|(table_index, hash)| {
+        // Without a comparison, no branch waits for an entry.
+        let entries = hashes.into_iter().map(|(table_index, hash)| {
             (self.tables.get(table_index)?).find(expand_hash(hash), |_| true)
         });
-        entries.map(|entry| entry.index as usize).collect()
+        let entries = Vec::from_iter(entries);
+        Vec::from_iter(entries.into_iter().map(|entry| Some(entry?.index as usize)))
     }
 
     /// `key` must be absent.
