@@ -10,6 +10,7 @@ use dimora_types::{Digest, IdLogKind, MAX_FETCHED_PAGE_COUNT, PageRange};
 
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, tolerate_damage};
+use crate::index::MAX_UNSYNCED_BYTES;
 use crate::layout::get_page_file_names;
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 
@@ -151,10 +152,15 @@ impl PageFile {
         FILE_HEADER_BYTES + (page_number - self.pages.start) * PAGE_RECORD_BYTES as u64
     }
 
-    /// Writes the whole pages in `bytes`, of which the first has `first_number`.
+    /// Writes the whole pages in `bytes`, of which the first has `first_number`. The caller syncs the last ones.
     pub fn write_pages(&self, first_number: u64, bytes: &[u8]) -> Result<()> {
         let (mut offset, mut buffer) = (self.get_offset(first_number), Vec::new());
+        let mut synced_offset = offset;
         for chunk in bytes.chunks(CHUNK_PAGE_COUNT * ID_PAGE_BYTES) {
+            if offset - synced_offset >= MAX_UNSYNCED_BYTES {
+                self.file.sync()?;
+                synced_offset = offset;
+            }
             buffer.clear();
             for page in chunk.chunks(ID_PAGE_BYTES).map(RawBytes) {
                 self.file

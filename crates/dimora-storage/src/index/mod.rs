@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 pub(crate) use run::{Run, RunDescriptor, remove_runs};
 pub(crate) use run_output::{IndexContext, RunOutput};
 pub(crate) use run_set::RunSet;
-pub(crate) use run_writer::RunWriter;
+pub(crate) use run_writer::{MAX_UNSYNCED_BYTES, RunWriter};
 pub(crate) use shard::{MAX_SHARD_BIT_COUNT, Shard};
 pub(crate) use tree::{READ_BLOCK_COUNT, TreeEntry, TreeSummary, search_trees};
 pub(crate) use tree_writer::TreeWriter;

@@ -11,7 +11,7 @@ use crate::record::{FILE_HEADER_BYTES, RawBytes, RecordFile, RecordKind};
 pub(super) const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// A log sync may have to wait for all dirty data of the file system, so this bounds its delay.
-pub(super) const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+pub(crate) const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 
 pub(crate) struct RunWriter {
     file: RecordFile,
