@@ -32,10 +32,10 @@ impl EntryTable {
         Self::with_slots(first_page_number, MIN_SLOT_COUNT, None)
     }
 
-    /// Reuses the memory of `spare` if it has the right size.
+    /// Reuses the memory of `spare` if it is large enough.
     fn with_slots(first_page_number: u64, slot_count: usize, spare: Option<Self>) -> Self {
         let size_bytes = 2 * slot_count * size_of::<Slot>();
-        let memory = match spare.filter(|spare| spare.memory.len() == size_bytes) {
+        let memory = match spare.filter(|spare| spare.memory.len() >= size_bytes) {
             Some(mut spare) => {
                 spare.memory[..spare.used_slot_count * size_of::<Slot>()].fill(0);
                 spare.memory
