@@ -21,6 +21,7 @@ use crate::executed_block::ExecutedBlock;
 use crate::headers::HeaderStore;
 use crate::log::LogReader;
 use crate::outcomes::{BlockRecord, OutcomeLog};
+use crate::replay_stages::ReplayStages;
 use crate::state::{
     BlockPreparer, CertifiedLog, FlushedLogs, Preparation, SharedState, State, StateSource,
 };
@@ -265,8 +266,16 @@ impl Executor {
             return Ok(false);
         }
         let mut awaited_height = None;
-        for height in self.state.ledger.height() + 1..=last_height {
-            let block = match self.log.read_block(height) {
+        let heights = self.state.ledger.height() + 1..=last_height;
+        let uses_threads = self.source.options.uses_threads;
+        let mut stages = ReplayStages::new(
+            self.log.clone(),
+            self.get_preparer(),
+            last_height,
+            uses_threads,
+        );
+        for height in heights {
+            let mut preparation = match stages.take_block(height) {
                 Err(error) if error.is_damage() || error.is_timeout() => {
                     // The scrub does not see the awaited height of a second execution.
                     self.log.report_read_error(height, &error);
@@ -275,8 +284,9 @@ impl Executor {
                 }
                 result => result?,
             };
-            self.apply_once(&mut Preparation::new(&block))?.resolve();
+            stages.seal_block(self.apply_once(&mut preparation)?);
             self.maintain_state()?;
+            self.preparer.set_probers(self.state.ids.get_probers());
         }
         self.state.shared.damage.set_awaited_height(awaited_height);
         Ok(awaited_height.is_none())

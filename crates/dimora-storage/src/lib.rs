@@ -32,6 +32,7 @@ mod owner_key;
 mod reader;
 mod record;
 mod recovery;
+mod replay_stages;
 mod snapshot;
 mod staging;
 mod state;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use dimora_ledger::testing::TestCluster;
 use dimora_sim::SimulatedDisk;
-use dimora_storage::{Store, StoreOptions};
+use dimora_storage::{Disk, Store, StoreOptions};
 use dimora_types::*;
 
-use crate::script::{Script, create_options};
+use crate::script::{Script, create_options, flip_bit, list_files};
 
 #[test]
 fn a_checkpoint_has_the_history_of_blocks_whose_results_nobody_has_resolved() {
@@ -38,6 +38,48 @@ fn a_checkpoint_has_the_history_of_blocks_whose_results_nobody_has_resolved() {
             assert!((executed.outcomes.iter().map(|it| &it.outcome)).eq(&step.outcomes));
         }
     }
+}
+
+/// Large blocks are read and sealed on other threads, and small ones are not.
+#[test]
+fn a_replay_in_stages_reaches_the_same_state_and_stops_at_the_same_damage() {
+    let mut script =
+        Script::generate_with_sizes(24, |height| if height % 5 == 0 { 3 } else { 400 });
+    script.options.checkpoint_transfer_count = 1 << 20;
+    let disk = script.write_disk();
+    let replay_log = |uses_threads| {
+        let options = StoreOptions {
+            uses_threads,
+            checkpoint_transfer_count: 2000,
+            ..create_options()
+        };
+        let disk = disk.fork_disk();
+        for name in ["checkpoint", "checkpoint.copy"] {
+            disk.remove_file(name).ok();
+        }
+        Store::open(Arc::new(disk), &script.cluster.file, options).unwrap()
+    };
+    let check_state = |store: &Store| {
+        let ledger = store.executor.ledger();
+        assert_eq!(
+            ledger.state_hash(),
+            script
+                .get_step(ledger.height())
+                .certificate
+                .header
+                .state_hash
+        );
+        ledger.height()
+    };
+    let store = replay_log(true);
+    assert_eq!(check_state(&store), 24);
+    script.check_reads(&store.reader);
+
+    flip_bit(&disk, &list_files(&disk, ".log")[1], 20_000);
+    let stores = [false, true].map(replay_log);
+    let heights = stores.each_ref().map(check_state);
+    assert!(heights[0] == heights[1] && heights[0] < 24, "{heights:?}");
+    assert_eq!(stores[1].reader.get_awaited_height(), Some(heights[1] + 1));
 }
 
 #[test]
