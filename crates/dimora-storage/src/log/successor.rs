@@ -10,8 +10,11 @@ use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::record::RecordFile;
 
-/// A step copies what the active segment has grown since the last one, and this fraction of a segment more, so
-/// the copy ends. That is 1 MiB by default.
+/// A step copies this many times what the active segment has grown since the last one. That growth must be copied
+/// too, and adds at most a third to the copy.
+const GROWTH_FACTOR: u64 = 4;
+
+/// A step copies this fraction of a segment besides, which is 1 MiB by default.
 const STEP_FRACTION_DIVISOR: u64 = 128;
 
 pub(crate) struct Successor {
@@ -34,7 +37,8 @@ impl Successor {
     /// Adds the next pending batches of `active` to the open commit, in their order. Returns true if none is left.
     pub fn copy_batches(&mut self, active: &LogAppender, segment_bytes: u64) -> bool {
         let active_bytes = active.commits.written_bytes();
-        let step_bytes = segment_bytes / STEP_FRACTION_DIVISOR + (active_bytes - self.active_bytes);
+        let step_bytes = segment_bytes / STEP_FRACTION_DIVISOR
+            + GROWTH_FACTOR * (active_bytes - self.active_bytes);
         let max_bytes = self.appender.commits.buffered_bytes() as u64 + step_bytes;
         self.active_bytes = active_bytes;
         for (offset, batch) in active.list_pending_entries() {

@@ -7,8 +7,8 @@ use dimora_types::{Digest, GroupCommit, Height};
 use crate::script::{Script, list_files, read_file};
 
 /// A batch is written this many group commits before its block.
-const PENDING_COUNT: u64 = 8;
-const BLOCK_COUNT: u64 = 150;
+const PENDING_COUNT: u64 = 24;
+const BLOCK_COUNT: u64 = 450;
 
 fn create_script() -> Script {
     let mut script = Script::generate(BLOCK_COUNT + PENDING_COUNT, 8, 3600);
@@ -48,7 +48,7 @@ fn no_group_commit_copies_all_pending_batches() {
     written_sizes.sort_unstable();
     let median_bytes = written_sizes[written_sizes.len() / 2];
     assert!(
-        written_sizes.pop() < Some(4 * median_bytes),
+        written_sizes.pop() < Some(8 * median_bytes),
         "the median is {median_bytes}"
     );
     writer.close().unwrap();
