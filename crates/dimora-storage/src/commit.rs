@@ -79,6 +79,19 @@ impl CommitWriter {
 
     /// Writes the open commit. The caller syncs the file before the next call.
     pub fn write_commit(&mut self, sequences: Sequences) -> Result<()> {
+        self.write_commit_with(sequences, RecordFile::write_at)
+    }
+
+    /// Like [`Self::write_commit`], but a large commit allocates no page cache, which votes would wait for.
+    pub fn write_uncached_commit(&mut self, sequences: Sequences) -> Result<()> {
+        self.write_commit_with(sequences, RecordFile::write_uncached_at)
+    }
+
+    fn write_commit_with(
+        &mut self,
+        sequences: Sequences,
+        write: fn(&RecordFile, u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
         let body_bytes = (self.buffer.len() - COMMIT_HEADER_BYTES) as u64;
         let (header, mut bytes) = (
             CommitHeader {
@@ -90,7 +103,7 @@ impl CommitWriter {
         self.file
             .encode_record(&mut bytes, self.end, RecordKind::CommitHeader, &header);
         self.buffer[..COMMIT_HEADER_BYTES].copy_from_slice(&bytes);
-        self.file.write_at(self.end, &self.buffer)?;
+        write(&self.file, self.end, &self.buffer)?;
         self.end += self.buffer.len() as u64;
         self.buffer.truncate(COMMIT_HEADER_BYTES);
         Ok(())

@@ -205,6 +205,10 @@ impl RecordFile {
             .add_context("write", &self.name)
     }
 
+    pub fn write_uncached_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        (self.file.write_uncached_at(offset, bytes)).add_context("write", &self.name)
+    }
+
     /// An unreadable sector is damage.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         match self.read_available(offset, buffer)? {

@@ -95,7 +95,9 @@ impl LogWriter {
         }
         if writes_log {
             self.sequences.log = sequence;
-            self.appender.commits.write_commit(self.sequences)?;
+            self.appender
+                .commits
+                .write_uncached_commit(self.sequences)?;
         }
         if appends_journal {
             self.sequences.journal = sequence;

@@ -217,6 +217,11 @@ impl DiskFile for File {
         self.write_all_at(bytes, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn write_uncached_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        super::direct_write::write_uncached(self, offset, bytes)
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

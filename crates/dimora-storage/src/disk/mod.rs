@@ -1,6 +1,8 @@
 //! The lowest layer: a directory of files, and the wrappers that the store puts around one.
 
 mod call_runner;
+#[cfg(target_os = "linux")]
+mod direct_write;
 mod directory_sync;
 mod file;
 mod operations;

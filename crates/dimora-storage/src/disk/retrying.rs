@@ -211,6 +211,10 @@ impl DiskFile for RetryingFile {
         self.file.write_at(offset, bytes)
     }
 
+    fn write_uncached_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_uncached_at(offset, bytes)
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         self.file.get_size()
     }

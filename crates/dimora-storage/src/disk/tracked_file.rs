@@ -117,6 +117,11 @@ impl DiskFile for Handle {
         self.file.read().write_at(offset, bytes)
     }
 
+    fn write_uncached_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let _write_guard = self.write_lock.read();
+        self.file.read().write_uncached_at(offset, bytes)
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         self.file.read().get_size()
     }

@@ -47,6 +47,11 @@ pub trait DiskFile: Send + Sync {
     /// Writes all of `bytes` at `offset`, extending the file if necessary.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Like [`Self::write_at`], but it may bypass the page cache. It still needs a sync.
+    fn write_uncached_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
+
     /// Returns the size in bytes.
     fn get_size(&self) -> io::Result<u64>;
 

@@ -75,7 +75,7 @@ impl LogAppender {
 
     /// Writes the open commit of a created segment, and makes the segment durable under its name.
     pub fn publish(&mut self, directory: &DataDirectory, sequences: Sequences) -> Result<Segment> {
-        self.commits.write_commit(sequences)?;
+        self.commits.write_uncached_commit(sequences)?;
         directory.publish_file(&self.commits.file)?;
         let (first_height, file) = (self.first_height, self.commits.file.clone());
         Ok(Segment {

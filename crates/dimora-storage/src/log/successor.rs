@@ -56,7 +56,7 @@ impl Successor {
 
     /// Writes the open commit. Returns the file, whose sync now spares the publication a long one.
     pub fn write_commit(&mut self, sequences: Sequences) -> Result<RecordFile> {
-        self.appender.commits.write_commit(sequences)?;
+        self.appender.commits.write_uncached_commit(sequences)?;
         Ok(self.appender.commits.file.clone())
     }
 

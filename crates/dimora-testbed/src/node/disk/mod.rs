@@ -192,16 +192,32 @@ impl Disk for FaultDisk {
     }
 }
 
+impl FaultFile {
+    fn apply_write(
+        &self,
+        offset: u64,
+        length: usize,
+        write: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.owner.apply_change(true, write, |log, write| {
+            log.record_overwrite(self.id, &self.file, offset, Some(length))?;
+            write()
+        })
+    }
+}
+
 impl DiskFile for FaultFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_at(offset, buffer)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let write = || self.file.write_at(offset, bytes);
-        self.owner.apply_change(true, write, |log, write| {
-            log.record_overwrite(self.id, &self.file, offset, Some(bytes.len()))?;
-            write()
+        self.apply_write(offset, bytes.len(), || self.file.write_at(offset, bytes))
+    }
+
+    fn write_uncached_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.apply_write(offset, bytes.len(), || {
+            self.file.write_uncached_at(offset, bytes)
         })
     }
 
