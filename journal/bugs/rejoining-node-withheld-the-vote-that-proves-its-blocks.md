@@ -16,4 +16,5 @@ that it votes.
 
 **Cost.** After a restart of all nodes, one that is under two windows behind shows `voting` and accepts requests until the first commit. Their receipts wait for its catch-up.
 
-**Tests.** `rejoining_node_votes_if_its_missing_blocks_have_no_proof`, without a hostile node, and the seed.
+**Tests.** `rejoining_node_votes_if_its_missing_blocks_have_no_proof`, without a hostile node, and the seed. The first version of that test passed without the fix, because the votes
+in transit reached the restarted nodes and formed a certificate. 3,000 new seeds from 4100000 on pass.
