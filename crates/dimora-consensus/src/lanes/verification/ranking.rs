@@ -31,37 +31,44 @@ enum Location {
 /// Returns a ranking of all nodes per lane, which starts with its owner. `rates` are by lane, in
 /// thousands of requests per second.
 pub fn rank_verifiers(committee: &Committee, primary: NodeId, rates: &[u64]) -> Vec<Vec<NodeId>> {
-    let verifier_count = committee.weak_quorum();
-    let total_load = rates.iter().sum::<u64>() * verifier_count as u64 + PRIMARY_EXTRA_LOAD;
-    let mean_load = total_load / committee.node_count() as u64;
-    let load_limit = (mean_load * LOAD_LIMIT_PERCENT / 100).max(MIN_LOAD_LIMIT);
-
     let mut owners: Vec<_> = committee.nodes().collect();
     owners.sort_by_key(|owner| Reverse(rates[owner.index()]));
-    let mut rankings = vec![Vec::new(); owners.len()];
+    let mut candidates: Vec<_> = (committee.nodes())
+        .map(|owner| list_candidates(committee, owner, primary, rates[owner.index()]))
+        .collect();
     let mut loads = rates.to_vec();
     loads[primary.index()] += PRIMARY_EXTRA_LOAD;
-    for owner in owners {
-        let rate = rates[owner.index()];
-        let mut candidates = list_candidates(committee, owner, primary, rate);
+
+    // Every lane chooses its designated peers before any chooses a substitute. Under a high load the
+    // first substitutes are nearly always at work, so they are balanced too.
+    let peer_count = committee.max_faulty();
+    let substitute_steps = (peer_count..peer_count + peer_count / 2).map(|index| index..index + 1);
+    for indexes in std::iter::once(0..peer_count).chain(substitute_steps) {
+        let total_load = rates.iter().sum::<u64>() * (indexes.end as u64 + 1) + PRIMARY_EXTRA_LOAD;
+        let mean_load = total_load / committee.node_count() as u64;
+        let load_limit = (mean_load * LOAD_LIMIT_PERCENT / 100).max(MIN_LOAD_LIMIT);
         // Lanes under 1,000 requests/s ignore the loads, or all of them would choose the same nodes.
-        if rate > 0 {
-            candidates.sort_by_key(|(node, location)| {
+        for owner in owners.iter().filter(|owner| rates[owner.index()] > 0) {
+            let (rate, candidates) = (rates[owner.index()], &mut candidates[owner.index()]);
+            candidates[indexes.start..].sort_by_key(|(node, location)| {
                 let load = loads[node.index()];
                 let excess = (load + rate).saturating_sub(load_limit);
                 // Elsewhere the least loaded nodes can be the most distant, so the order stays.
                 let is_near = *location != Location::Elsewhere;
                 (excess, *location, is_near.then_some(load))
             });
+            for (node, _) in &candidates[indexes.clone()] {
+                loads[node.index()] += rate;
+            }
         }
-        let peers = candidates.into_iter().map(|(node, _)| node);
-        let ranking: Vec<_> = [owner].into_iter().chain(peers).collect();
-        for node in &ranking[1..verifier_count] {
-            loads[node.index()] += rate;
-        }
-        rankings[owner.index()] = ranking;
     }
-    rankings
+    let create_ranking = |(owner, peers): (NodeId, Vec<(NodeId, Location)>)| {
+        let peers = peers.into_iter().map(|(node, _)| node);
+        [owner].into_iter().chain(peers).collect()
+    };
+    (committee.nodes().zip(candidates))
+        .map(create_ranking)
+        .collect()
 }
 
 /// Returns the nodes other than `owner`. Each lane starts elsewhere in a location, which spreads the
@@ -177,6 +184,25 @@ mod tests {
                         "{percent}% in {regions}, {primary}"
                     );
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn at_a_high_load_the_first_two_substitutes_are_spread_too() {
+        let committee = create_committee(REFERENCE_REGIONS);
+        for primary in committee.nodes() {
+            let rankings = rank_verifiers(&committee, primary, &SHARES.map(|it| it * 7));
+            // The means are 46 and 54%.
+            for (verifier_count, limit_percent) in [(6, 56), (7, 65)] {
+                let mut percents = [0; 13];
+                for (ranking, share) in rankings.iter().zip(SHARES) {
+                    for node in &ranking[..verifier_count] {
+                        percents[node.index()] += share;
+                    }
+                }
+                let is_balanced = percents.iter().all(|it| *it <= limit_percent);
+                assert!(is_balanced, "{percents:?} with primary {primary}");
             }
         }
     }
