@@ -30,8 +30,8 @@ const MAX_EXTENDED_OUTCOME_COUNT: usize = 1 << 16;
 /// The results of a bulk request that take about the memory of one outcome.
 const OUTCOME_RESULT_COUNT: usize = 16;
 
-/// The requests in one table of the index, which fill 8,192 buckets.
-const TABLE_REQUEST_COUNT: usize = 7168;
+/// The requests in one table of the index, which fill 32,768 buckets. A resend probes every table.
+const TABLE_REQUEST_COUNT: usize = 28_672;
 
 struct RecentBlock {
     block: Arc<CertifiedBlock>,

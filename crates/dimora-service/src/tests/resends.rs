@@ -96,12 +96,12 @@ fn outcome_whose_digest_only_starts_alike_answers_no_resend() {
 
 #[test]
 fn index_finds_the_retained_requests_in_all_tables_and_drops_the_tables_of_the_others() {
-    const BLOCK_REQUEST_COUNT: usize = 5000;
+    const BLOCK_REQUEST_COUNT: usize = 20_000;
     let mut fixture = Fixture::new();
     let mut recent = RecentReceipts::new(ShardId::SINGLE, Limit::new(2 * BLOCK_REQUEST_COUNT));
     let mut blocks = Vec::new();
-    // The sums of the tables that overlap the last two blocks, with 7,168 requests in a full one.
-    for expected_count in [5000, 10_000, 15_000, 12_832, 10_664] {
+    // The sums of the tables that overlap the last two blocks, with 28,672 requests in a full one.
+    for expected_count in [20_000, 40_000, 60_000, 51_328, 42_656] {
         let requests =
             Vec::from_iter((0..BLOCK_REQUEST_COUNT).map(|_| fixture.sign_transfers(1, 1)));
         let block = fixture.create_certified_block(&Vec::from_iter(&requests));
