@@ -12,7 +12,7 @@ status as well. A suspended payer is exempt, since it resends nothing.
 
 **Dropped.** Not redating only moves the rejection. Deferring the whole request on sight of a closed time would let a closed *duplicate* block it for good.
 
-**Left.** Separate requests of one file can still overtake each other, and so can a row that is redated after `created_in_future` (by reading).
+**Left.** A row that is redated after `created_in_future` can still be overtaken (by reading). Separate requests of one file never had an order.
 
 **Cost.** Single transfers that share a gateway's request with a closed one take two more round trips.
 
