@@ -116,11 +116,13 @@ Single runs on 16 cores of a shared host:
 | fault | result | generators' lateness at p99 |
 |---|---|---|
 | `away-three-seconds` | passes: up to date after 10.9 s. The p99 of a second is 0.35 s while the node is down, 0.35 to 0.38 s during its catch-up, and the longest wait 0.55 s | 15 ms |
+| the same again | passes: 10.2 s, a p99 of up to 0.65 s, and a longest wait of 1.05 s | 26 ms |
 | the same in a busier minute, before `DeclineBatches` was a message | 24.8 s, once the load had ended, and waits of 22 s. They began to grow while the node was down | 148 ms |
 | that node runs for a tenth of the time, for 6 s | no snapshot, but it stayed 50 to 200 blocks behind until the load ended, and banks waited 5.0 s | 79 ms |
 | `site-away-three-seconds` | 40 s without a snapshot, overloaded before the fault | 292 ms |
+| the same with half of the links, the load and the log, as it is now shipped | passes: 8.0 and 8.6 s. The p99 of a second rises from 0.33 s to at most 0.67 s, and the longest wait is 0.87 s | 4 ms |
 
-**What stands in the way.** In the second and third run the lanes became uneven, and a serving node sent 190 to 235 MB/s, nearly its uplink, while the waits grew. Serving does not yield to a node's own lane, and only `catch_up_mib_per_s` bounds it.
+**What stands in the way.** In the busy run and in that of the slow node, the lanes became uneven, and a serving node sent 190 to 235 MB/s, nearly its uplink, while the waits grew. Serving does not yield to a node's own lane, and only `catch_up_mib_per_s` bounds it.
 The host's load may explain those runs instead; that needs separate machines. The rest of the 10.9 s over the limit is the ranges' length, which follows the delivered blocks and so swings between 1 and 11.
 
 **Cost.** While a peer declines its lane, a node encodes each batch once per recipient, and a small one no longer shares a write with the vote vector. A hostile peer can keep it so. Not measured.
