@@ -14,6 +14,9 @@
 
 Neither value meets the limit. Without an allowance, ten passing tests of `slow_clusters` fail, among them `slow_disks_replace_no_primary_and_no_successor`. The change was not kept.
 
-**Test.** `scenario_limits::primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors` is expected to fail.
+**What stands in the way.** The budget of 1 s, which tolerates a pause, and a view change whose eight steps each take 80 ms more leave about 1 s to notice the lag.
+The primary is then 250 ms late, under half of one round. No rule that keeps a correct primary on such machines can fire that early, so the limit holds only with spare cores.
+
+**Test.** `busy_processors::primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors` is expected to fail.
 
 **Cost.** None, since nothing was kept.
