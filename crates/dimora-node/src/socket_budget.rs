@@ -3,7 +3,7 @@
 //! Invariant: accepted connections never hold the descriptors that storage and the links to peers
 //! need, so no number of connections makes a write to the disk fail.
 
-use dimora_transport::{Channel, get_stripe_count};
+use dimora_transport::STRIPE_COUNT;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::error::NodeError;
@@ -21,11 +21,10 @@ const RESERVED_FILE_COUNTS: (usize, usize) = (768, 2048);
 const PEER_SOCKET_COUNT: usize = 2;
 
 /// With stripes, of which a second set can wait to replace those in use.
-const STRIPED_PEER_SOCKET_COUNT: usize =
-    2 * (get_stripe_count(Channel::Control) + get_stripe_count(Channel::Bulk));
+const STRIPED_PEER_SOCKET_COUNT: usize = PEER_SOCKET_COUNT * 2 * STRIPE_COUNT;
 
 /// Links use stripes only if the reserve leaves at least this many files per node.
-const MIN_STRIPED_FILE_COUNT: usize = 256;
+const MIN_STRIPED_FILE_COUNT: usize = 128;
 
 /// Returns the soft limit on open files.
 pub fn get_open_file_limit() -> usize {

@@ -31,7 +31,7 @@ pub use dialer::{Dialer, Endpoint};
 pub use error::TransportError;
 pub use frame::{Connection, FrameReader, FrameWriter};
 pub use hello::{Channel, Refusal, VersionRange};
-pub use stripes::{CHUNK_BYTES, START_FRAME, StripedReader, StripedWriter, get_stripe_count};
+pub use stripes::{CHUNK_BYTES, START_FRAME, STRIPE_COUNT, StripedReader, StripedWriter};
 pub use tcp_options::check_bbr_support;
 pub use tcp_statistics::{TcpAddresses, TcpStatistics};
 pub use tls::HandshakeSigner;

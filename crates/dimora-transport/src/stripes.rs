@@ -2,23 +2,16 @@
 //!
 //! Without BBR, packet loss limits each connection to a few Mbit/s, so several carry a multiple of that.
 //! A link starts with one connection, whose frames are unchanged. After a [`START_FRAME`] on it, each frame
-//! is cut into chunks, and chunk `n` travels on stripe `n` modulo their number. A chunk that is shorter than
+//! is cut into chunks, and chunk `n` travels on stripe `n % STRIPE_COUNT`. A chunk that is shorter than
 //! [`CHUNK_BYTES`] ends its frame, so the frames keep their order and need no header.
 
 use futures::future::try_join_all;
 
 use crate::error::TransportError;
 use crate::frame::{FrameReader, FrameWriter};
-use crate::hello::Channel;
 
-/// The connections of a striped link, its first one included. At 3% of loss and a round trip of 80 ms, each
-/// carries about 1 Mbit/s, and the busiest lane of the reference load sends about 15.
-pub const fn get_stripe_count(channel: Channel) -> usize {
-    match channel {
-        Channel::Bulk => 20,
-        _ => 7,
-    }
-}
+/// The connections of a striped link, its first one included.
+pub const STRIPE_COUNT: usize = 7;
 
 /// With its length and the overhead of TLS, a chunk fits in two packets.
 pub const CHUNK_BYTES: usize = 2800;

@@ -65,7 +65,7 @@ impl InboundLinks {
                 channel,
                 reverse_link,
                 connections: ConnectionPool::new(limits.create_for(peer, connections_name, 1)),
-                stripes: WaitingStripes::new(channel),
+                stripes: WaitingStripes::default(),
                 budget: Arc::new(LinkBudget::new(
                     peer,
                     channel,

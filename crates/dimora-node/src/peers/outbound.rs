@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dimora_consensus::{Envelope, Recipient};
@@ -24,8 +23,7 @@ const CONTROL_QUEUE_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
 const BULK_QUEUE_BYTES: usize = 4 * MAX_PEER_MESSAGE_BYTES;
 
 /// A new batch up to this size shares one write with the vote vector that follows it. It delays that
-/// vote vector by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call. On a
-/// striped link the bandwidth is scarce instead, so every batch takes the bulk channel.
+/// vote vector by under 1 ms at 1 Gbit/s and 12 peers, and saves each side a system call.
 const MAX_INLINE_BATCH_BYTES: usize = 8 << 10;
 
 /// A longer attempt is reported, and the messages that wait for it are dropped. It goes on, since the
@@ -42,7 +40,6 @@ const MAX_TIMEOUT_COUNT: u8 = 3;
 /// For a connection through a proxy, or without TCP's figures.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Each peer's control link, followed by its bulk link.
 pub struct OutboundLinks(Vec<Arc<OutboundLink>>);
 
 pub struct OutboundLink {
@@ -52,7 +49,6 @@ pub struct OutboundLink {
     pub queue: SendQueue,
     /// Ends the reconnect delay, once the peer is known to be running.
     pub reconnect_signal: Notify,
-    is_striped: AtomicBool,
 }
 
 impl OutboundLinks {
@@ -71,7 +67,6 @@ impl OutboundLinks {
                     channel,
                     queue: SendQueue::new(context.metrics.limits.create_for(peer, name, capacity)),
                     reconnect_signal: Notify::new(),
-                    is_striped: AtomicBool::new(false),
                 }));
             }
         }
@@ -100,13 +95,13 @@ impl OutboundLinks {
         let frame = Arc::new(encode(&envelope.message));
         let is_small_broadcast =
             envelope.recipient == Recipient::All && frame.len() <= MAX_INLINE_BATCH_BYTES;
-        for [control, bulk] in self.0.as_chunks().0 {
-            if [Recipient::All, Recipient::Node(control.peer)].contains(&envelope.recipient) {
-                let is_inline = is_small_broadcast && !bulk.is_striped.load(Ordering::Relaxed);
-                let link = match envelope.message.is_bulk() && !is_inline {
-                    true => bulk,
-                    false => control,
-                };
+        let channel = if envelope.message.is_bulk() && !is_small_broadcast {
+            Channel::Bulk
+        } else {
+            Channel::Control
+        };
+        for link in self.0.iter().filter(|link| link.channel == channel) {
+            if [Recipient::All, Recipient::Node(link.peer)].contains(&envelope.recipient) {
                 link.queue.push(frame.clone());
             }
         }
@@ -208,7 +203,6 @@ impl OutboundLink {
             () = stall_signal.notified() => Err(LinkError::Stalled),
             () = self.context.wait_for_node_change(self.peer, is_changed) => Err(LinkError::PeerChanged),
         };
-        self.is_striped.store(false, Ordering::Relaxed);
         (error, writer)
     }
 
@@ -220,7 +214,6 @@ impl OutboundLink {
         loop {
             if let Ok(writers) = stripes.try_recv() {
                 writer.start_striping(writers);
-                self.is_striped.store(true, Ordering::Relaxed);
             }
             self.queue.fill_writer(writer).await;
             self.context

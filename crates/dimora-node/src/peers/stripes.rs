@@ -8,8 +8,8 @@ use std::io;
 use std::time::Duration;
 
 use dimora_transport::{
-    CHUNK_BYTES, Channel, Dialer, FrameReader, FrameWriter, Incoming, Refusal, TransportError,
-    get_stripe_count,
+    CHUNK_BYTES, Channel, Dialer, FrameReader, FrameWriter, Incoming, Refusal, STRIPE_COUNT,
+    TransportError,
 };
 use dimora_types::NodeId;
 use futures::future::{join_all, try_join_all};
@@ -38,7 +38,6 @@ pub async fn provide_stripes(
     sender: oneshot::Sender<Vec<FrameWriter>>,
 ) -> Infallible {
     let (links, channel_name) = (&context.metrics.links, get_channel_name(channel));
-    let connection_count = get_stripe_count(channel);
     let connections = loop {
         sleep(POLL_INTERVAL).await;
         if !links.is_limited_by_loss(peer) || !has_socket_budget(context) {
@@ -46,7 +45,7 @@ pub async fn provide_stripes(
         }
         let endpoints = context.list_endpoints(peer);
         let connect = |index| dialer.connect_any(&endpoints, channel.get_stripe(index), 0);
-        let attempt = try_join_all((1..connection_count as u8).map(connect));
+        let attempt = try_join_all((1..STRIPE_COUNT as u8).map(connect));
         let result = timeout(RETRY_INTERVAL, attempt).await;
         match result.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into())) {
             Ok(connections) => break connections,
@@ -56,7 +55,7 @@ pub async fn provide_stripes(
         }
         sleep(RETRY_INTERVAL).await;
     };
-    tracing::info!(%peer, channel = channel_name, connection_count, "a link loses packets and lacks BBR, so it uses several connections");
+    tracing::info!(%peer, channel = channel_name, connection_count = STRIPE_COUNT, "a link loses packets and lacks BBR, so it uses several connections");
     let mut writers = Vec::new();
     let mut samplers = Vec::new();
     for (index, connection) in (1..).zip(connections) {
@@ -70,14 +69,10 @@ pub async fn provide_stripes(
 }
 
 /// The newest admitted stripe of each index above 0, until the link's first connection starts to use them.
-pub struct WaitingStripes(Mutex<Vec<Option<(FrameReader, OwnedSemaphorePermit)>>>);
+#[derive(Default)]
+pub struct WaitingStripes(Mutex<[Option<(FrameReader, OwnedSemaphorePermit)>; STRIPE_COUNT - 1]>);
 
 impl WaitingStripes {
-    pub fn new(channel: Channel) -> Self {
-        let stripes = (1..get_stripe_count(channel)).map(|_| None);
-        Self(Mutex::new(stripes.collect()))
-    }
-
     /// `permit` is the connection's part of the socket budget.
     pub async fn admit_stripe(
         &self,
@@ -87,7 +82,7 @@ impl WaitingStripes {
         permit: OwnedSemaphorePermit,
     ) -> Result<(), TransportError> {
         let limit = if has_socket_budget(context) {
-            get_stripe_count(incoming.channel.get_base())
+            STRIPE_COUNT
         } else {
             1
         };

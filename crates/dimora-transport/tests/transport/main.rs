@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use dimora_transport::{
     Acceptor, CHUNK_BYTES, Channel, Connection, Dialer, Endpoint, FrameReader, FrameWriter,
-    HandshakeSigner, Incoming, Refusal, START_FRAME, StripedReader, StripedWriter, TcpConnector,
-    TransportError, VersionRange, get_stripe_count,
+    HandshakeSigner, Incoming, Refusal, START_FRAME, STRIPE_COUNT, StripedReader, StripedWriter,
+    TcpConnector, TransportError, VersionRange,
 };
 use dimora_types::{Digest, NodeId, PublicKey, SecretKey, Signature};
 use futures::stream::FuturesUnordered;
@@ -313,7 +313,7 @@ async fn connect_stripes(
     let connect = |channel| connect_pair(make_dialer(CLUSTER_ID, make_key(2)), channel);
     let (client, server) = connect(Channel::Bulk).await;
     let (mut writers, mut readers) = (Vec::new(), Vec::new());
-    for index in 1..get_stripe_count(Channel::Bulk) as u8 {
+    for index in 1..STRIPE_COUNT as u8 {
         let (client, server) = connect(Channel::Bulk.get_stripe(index)).await;
         writers.push(client.writer);
         readers.push(server.reader);
