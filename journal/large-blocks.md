@@ -36,3 +36,5 @@ at its next use, and the thread that builds receipts yields. They were measured 
 A small first block would give a receipt at once, but I3 exists so that a hostile successor cannot do
 exactly that. Hashing outcomes on several threads would save under 45 ms, and less where 13 nodes share
 a host.
+
+[The opening of a view](view-opening.md) later gave small first blocks and kept I3.

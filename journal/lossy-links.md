@@ -53,3 +53,30 @@ A stock host has BBR as a module that nothing loads. There, a link that loses en
 With the 4 nodes above and no BBR, 1% of loss gave 361 / 543 / 3 with 7 connections, and 52% settled with one. At 3% the busiest bank had a median of 4.3 s, and all others under 0.9 s.
 That points to its own connections, which are not striped. The testbed's nodes had no figures of their links at first, because its connector hid the socket.
 
+
+## The unit loads BBR, and what remains without it
+
+**Trace.** 13 nodes, the reference load presigned for 12 s, 3% of loss, and no BBR anywhere. The three largest banks had medians of 10, 4.4 and 4.3 s, and the banks beyond the fifth under 0.9 s. `ss` showed why: at a round trip of 9 ms a bank's connection carries about
+500 KB/s each way, and is then busy for 80 to 90% of the time. The largest bank needs 1.5 MB/s each way. The admission windows' limit was never reached.
+
+Runs on 16 cores of a busy host, one per cell entry. The generator was at most 40 ms late at p99.
+
+| 3% of loss | p50, ms | p99, ms |
+|---|---|---|
+| no BBR | 1,023; 972 | 10,381; 14,632 |
+| batches only on the bulk channel | 1,094 | 13,981 |
+| that, with 20 stripes for it | 865 | 9,719 |
+| that, and a further entry node per 400 KB/s of a bank instead of 2 MiB/s | 720; 726 | 4,572; 8,387 |
+| **BBR on the nodes only** | 517; 481; 486; 464 | **1,431; 865; 1,123; 985** |
+| BBR everywhere | 456 | 843 |
+
+The last two rows are of a later build, whose clients have other windows. The row for the nodes only needed a patch that keeps clients from requesting BBR, since the testbed's `lacks_bbr` covers all hosts. `ss` confirmed the algorithms in its last run.
+
+**Decision.** The nodes' side decides, and that is the side that the clearing house controls. The systemd unit now wants `modprobe@tcp_bbr.service`, so a node that is installed by the guide has BBR. `systemd-analyze verify` accepts the lines, but no test starts the unit under systemd.
+
+**The 20 stripes** are the commit "Give batches 20 stripes of their own on a lossy link", which the next one removes. They nearly double a node's sockets, and cannot help the banks' connections. In three alternating runs with two clusters on one host, the p99 was 7.0 to 9.5 s with them and 8.2 to 9.1 s without.
+That host was saturated, with generators 220 to 600 ms late, and there BBR on the nodes only also gave 4.4 to 8.7 s. So its figure above needs spare cores, and that comparison shows little.
+
+**At 1% without any BBR** the p99 is now 543, 583 and 558 ms in runs of 12 s, against 899 ms in the run of 30 s above, and a limit of 600. No change was aimed at that, and the cause was not traced.
+
+**Open.** Nodes in a container or without the unit, on a host without the module, still fall behind at 3%: `scenarios/loss/three-percent-without-bbr.toml` fails. That needs several connections between a bank and each node, or QUIC. Neither was built.

@@ -244,6 +244,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn systemd_unit_loads_bbr_before_the_node_starts() {
+        let unit = include_str!("../../../deploy/dimora.service");
+        for key in ["Wants", "After"] {
+            assert!(unit.contains(&format!("\n{key}=modprobe@tcp_bbr.service\n")));
+        }
+    }
+
+    #[test]
     fn systemd_unit_restarts_without_limit_unless_the_node_has_halted() {
         let unit = include_str!("../../../deploy/dimora.service");
         let is_restarted = |error| {

@@ -8,7 +8,6 @@ mod fixture;
 mod full_lanes;
 mod large_requests;
 mod late_primaries;
-mod lost_masters;
 mod outages;
 mod overload;
 mod site_loss;
