@@ -192,7 +192,9 @@ impl Dispatcher {
             submitted_at: now,
             held_since: now,
             move_count: 0,
-            unrefused_send_count: 0,
+            possible_lanes: earlier_attempt
+                .map(|it| it.possible_lanes)
+                .unwrap_or_default(),
             parked_at: now,
             holders: SmallVec::new(),
             recipients: NodeSet::default(),
@@ -271,7 +273,7 @@ impl Dispatcher {
             digest: pending.request.digest(),
             is_rate_limited: pending.rate_limit.is_confirmed,
             first_sequence: (pending.earlier_attempt).map_or(sequence, |it| it.first_sequence),
-            may_be_ordered: pending.may_be_ordered(),
+            possible_lanes: pending.possible_lanes,
         };
         (self.failed_requests).record_failure(&pending.request, attempt, now);
         self.fail_request(sequence, error);

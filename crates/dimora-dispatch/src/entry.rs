@@ -58,22 +58,26 @@ impl Dispatcher {
         let lane = receipt.lane();
         let allowance = self.config.resend_delay / 2;
         let Some(carrier) = pending.holders.iter().find(|holder| holder.node == lane) else {
-            // A recipient's lane means that an earlier holder ordered the request and then failed.
+            // A possible lane means that an earlier holder ordered the request and then failed.
             if let [first, _, ..] = pending.holders[..]
-                && !pending.recipients.contains(lane)
+                && !pending.possible_lanes.contains(lane)
             {
                 self.avoid_node(first.node, "another node ordered its request late", now);
                 self.record_overtaking(first.sent_at, now);
             }
             return;
         };
+        // The carrier may be about to get a backlog, before it has delivered a receipt itself.
+        self.router.health_mut(lane).record_progress(now);
+        self.router.health_mut(lane).ordered_at = now;
+        // After an outage such a request is answered at once, and overtakes those that a lane has yet to order.
+        if carrier.is_repeat {
+            return;
+        }
         if self.monitor.carrier_latencies.len() == SAMPLE_COUNT {
             self.monitor.carrier_latencies.pop_front();
         }
         (self.monitor.carrier_latencies).push_back(now.saturating_sub(carrier.sent_at));
-        // The carrier may be about to get a backlog, before it has delivered a receipt itself.
-        self.router.health_mut(lane).record_progress(now);
-        self.router.health_mut(lane).ordered_at = now;
         let is_prompt = self.is_prompt(carrier.sent_at, now);
         if is_prompt && carrier.sent_at >= pending.holders[0].sent_at + allowance {
             self.release_rotated_requests(pending, *carrier, now);

@@ -11,6 +11,7 @@ use dimora_types::Refusal;
 use crate::error::NodeFailure;
 use crate::pings::Pings;
 use crate::request_class::RequestClass;
+use crate::router::Demotion;
 use crate::send_window::SendWindow;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
@@ -63,8 +64,7 @@ pub(crate) struct NodeHealth {
     /// See `congestion.rs`.
     pub checked_at: Duration,
     pub congested_until: Duration,
-    /// A node that was found slow is not a probe candidate before this time.
-    pub demoted_until: Duration,
+    pub demotion: Demotion,
     /// A node that answered a query late is asked last before this time.
     pub slow_query_until: Duration,
     /// See [`Dispatcher::get_download_time`](crate::Dispatcher::get_download_time).
@@ -107,7 +107,7 @@ impl NodeHealth {
             is_awaiting_availability: false,
             checked_at: Duration::ZERO,
             congested_until: Duration::ZERO,
-            demoted_until: Duration::ZERO,
+            demotion: Demotion::default(),
             slow_query_until: Duration::ZERO,
             download_time: Duration::ZERO,
             download_progress_at: Duration::ZERO,

@@ -55,9 +55,10 @@ impl Dispatcher {
         let Some(node) = node else {
             return false;
         };
-        let is_resend = pending.may_be_ordered();
+        let is_resend = pending.possible_lanes.count() > 0;
+        let is_repeat = pending.possible_lanes.contains(node);
         self.statistics.resend_count += u64::from(is_resend || pending.recipients.count() > 0);
-        pending.unrefused_send_count += 1;
+        pending.possible_lanes.insert(node);
         pending.recipients.insert(node);
         if pending.holders.is_empty() {
             pending.held_since += now.saturating_sub(pending.parked_at);
@@ -68,6 +69,7 @@ impl Dispatcher {
         pending.holders.push(Holder {
             node,
             sent_at: now,
+            is_repeat,
             end_offset: send_window.record_request(if is_large { 0 } else { byte_count }),
         });
         let mut upload = Upload {

@@ -64,7 +64,7 @@ impl Dispatcher {
     pub(crate) fn close_connection(&mut self, node: NodeId, failure: &NodeFailure, now: Duration) {
         self.router.close(node);
         self.fail_queries(|_, query| query.node == node, failure, now);
-        self.cancel_probe(node);
+        self.cancel_probe(node, now);
         self.release_requests(node, now);
     }
 
@@ -113,6 +113,12 @@ impl Dispatcher {
         if !(is_overload && self.router.is_overloaded(now)) {
             self.judge_failure(node, sequence..=sequence, now);
         }
+        if matches!(cause, Refusal::Overloaded | Refusal::RateLimited)
+            && let Some(pending) = self.pending.get_mut(&sequence)
+            && (pending.holders.iter()).any(|it| it.node == node && !it.is_repeat)
+        {
+            pending.possible_lanes.remove(node);
+        }
         if !self.remove_holder(sequence, node, now) {
             return self.send_parked(now);
         }
@@ -130,11 +136,6 @@ impl Dispatcher {
             {
                 pending.held_since = now;
                 self.resent.retain(|other| *other != sequence);
-            }
-            if matches!(cause, Refusal::Overloaded | Refusal::RateLimited)
-                && let Some(pending) = self.pending.get_mut(&sequence)
-            {
-                pending.unrefused_send_count -= 1;
             }
             if is_overload && let Some(pending) = self.pending.get(&sequence) {
                 let byte_count = pending.request.encoded_len();

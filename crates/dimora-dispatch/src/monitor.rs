@@ -67,4 +67,5 @@ pub(crate) struct Probe {
     pub started_at: Duration,
     pub request: Option<Arc<SignedRequest>>,
     pub is_sent: bool,
+    pub is_for_demotion: bool,
 }

@@ -10,6 +10,10 @@ impl NodeSet {
         self.0 |= 1 << node.0;
     }
 
+    pub fn remove(&mut self, node: NodeId) {
+        self.0 &= !(1 << node.0);
+    }
+
     pub fn contains(self, node: NodeId) -> bool {
         1u32.checked_shl(node.0.into())
             .is_some_and(|bit| self.0 & bit != 0)

@@ -20,6 +20,8 @@ pub const LARGE_REQUEST_BYTES: usize = 16 << 10;
 pub(crate) struct Holder {
     pub node: NodeId,
     pub sent_at: Duration,
+    /// Set if the node may have had the request in its lane before `sent_at`.
+    pub is_repeat: bool,
     /// Where the request ends in the node's send window.
     pub end_offset: usize,
 }
@@ -40,8 +42,9 @@ pub(crate) struct PendingRequest {
     pub holders: SmallVec<[Holder; 1]>,
     /// Every node that the request was ever sent to.
     pub recipients: NodeSet,
-    /// How often it was sent and not refused as overloaded, which a node does only before it orders it.
-    pub unrefused_send_count: u32,
+    /// The nodes whose lanes may have the request, from this submission or an earlier one. A node refuses a
+    /// request as overloaded only before it orders it.
+    pub possible_lanes: NodeSet,
     /// Up to f nodes that have failed the request in a row. The request avoids those that have ended
     /// their own back-off, and so reaches a correct node within f+1 attempts.
     pub failed_holders: NodeSet,
@@ -62,11 +65,6 @@ impl PendingRequest {
     /// large requests, which stay on one lane.
     pub fn needs_send_window(&self) -> bool {
         self.holders.is_empty() && self.request.encoded_len() <= LARGE_REQUEST_BYTES
-    }
-
-    /// Returns true if the request may be in a lane, from this submission or an earlier one.
-    pub fn may_be_ordered(&self) -> bool {
-        self.unrefused_send_count > 0 || self.earlier_attempt.is_some_and(|it| it.may_be_ordered)
     }
 }
 

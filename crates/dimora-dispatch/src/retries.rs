@@ -6,14 +6,15 @@ use std::time::Duration;
 use dimora_types::{Digest, SignedRequest, TransferId};
 
 use crate::config::DispatchConfig;
+use crate::node_set::NodeSet;
 
 /// What a retry inherits from the submissions before it.
 #[derive(Clone, Copy)]
 pub(crate) struct EarlierAttempt {
     pub digest: Digest,
     pub first_sequence: u64,
-    /// If set, the request may be in a lane already, and a node must not order it again unchecked.
-    pub may_be_ordered: bool,
+    /// A node must not order the request again unchecked, unless this is empty.
+    pub possible_lanes: NodeSet,
     pub is_rate_limited: bool,
 }
 
@@ -57,7 +58,9 @@ impl FailedRequests {
             return None;
         }
         let (mut attempt, _) = self.attempts.remove(&RetryKey::from_request(request))?;
-        attempt.may_be_ordered &= attempt.digest == request.digest();
+        if attempt.digest != request.digest() {
+            attempt.possible_lanes = NodeSet::default();
+        }
         Some(attempt)
     }
 

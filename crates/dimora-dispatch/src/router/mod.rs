@@ -6,6 +6,7 @@
 //! A client in use keeps standby connections, so that it reaches f+2 nodes without a handshake. A
 //! stall or an overload makes all banks resend at once, and their handshakes would prolong it.
 
+mod demotion;
 mod outage;
 mod timeouts;
 
@@ -17,6 +18,7 @@ use dimora_types::{ClientMessage, Committee, NodeId, Refusal};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+pub(crate) use self::demotion::Demotion;
 use crate::effect::Effect;
 use crate::error::NodeFailure;
 use crate::health::{ConnectionState, NodeHealth};
@@ -29,7 +31,6 @@ use crate::scheduling_delay::SchedulingDelay;
 const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
 /// In a confirmed outage, the time after which an unreachable node is dialled again.
 const REDIAL_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
-const DEMOTION_DURATION: Duration = Duration::from_secs(600);
 
 pub(crate) struct Router {
     /// Every node once, best first.
@@ -305,14 +306,6 @@ impl Router {
             let near_count = standby_nodes[index..].iter().take_while(is_near).count();
             standby_nodes[index..index + near_count].rotate_left(1);
         }
-    }
-
-    pub fn demote(&mut self, node: NodeId, now: Duration) {
-        self.ranking.retain(|other| *other != node);
-        self.ranking.push(node);
-        let health = self.health_mut(node);
-        (health.demoted_until, health.last_used_at) = (now + DEMOTION_DURATION, now);
-        health.late_failure_count = 0;
     }
 
     /// Returns the `standby_count` best nodes that have not failed recently.

@@ -217,6 +217,41 @@ fn probe_finds_one_of_the_entry_nodes_that_stays_under_the_resend_delay() {
 }
 
 #[test]
+fn bank_returns_to_the_entry_nodes_that_were_late_once() {
+    for (rate, node_count) in [(10, 1), (FULL_RATE, 5)] {
+        let mut model = create_busy_model(build_config(), rate);
+        model.modes[..2].fill(Mode::Delaying(Duration::from_millis(700)));
+        model.run(1500, 3 * rate / 2);
+        model.modes.fill(Mode::Correct);
+        model.run(1000, rate);
+        assert!(!count_lanes(&mut model, rate).contains_key(&0), "{rate}/s");
+        model.run(9000, 9 * rate);
+        let lanes = count_lanes(&mut model, rate).into_keys();
+        assert!(lanes.eq(0..node_count), "{rate}/s");
+    }
+}
+
+/// The node is correct whenever the bank has left it, so it passes every probe.
+#[test]
+fn bank_returns_ever_later_to_a_node_that_censors_it_again() {
+    let mut model = create_busy_model(build_config(), 10);
+    let mut return_count = 0;
+    for _ in 0..3000 {
+        let is_entry_node = model.dispatcher.get_statistics().entry_node == NodeId(0);
+        let mode = if is_entry_node {
+            Mode::Censoring
+        } else {
+            Mode::Correct
+        };
+        return_count += usize::from(is_entry_node && model.modes[0] != mode);
+        model.modes[0] = mode;
+        model.run(100, 1);
+    }
+    assert!((3..=4).contains(&return_count), "{return_count}");
+    assert!(model.get_longest_wait() <= Duration::from_millis(1500));
+}
+
+#[test]
 fn stall_moves_no_request_of_a_busy_bank() {
     let mut model = create_busy_model(build_config(), FULL_RATE);
     model.is_stalled = true;
