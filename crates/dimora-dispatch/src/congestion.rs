@@ -3,7 +3,7 @@
 //!
 //! While requests are overdue, the client pings its nodes. A node is congested if its pong says so or comes
 //! late. Once f+2 are, a copy would be slow too, and resends wait for the recent latency. So f hostile nodes
-//! and one slow correct node cannot postpone a resend. The pings go on while a request is overdue, and a prompt
+//! and one slow correct node cannot postpone a resend. The pings go on while the bank gets no receipt, and a prompt
 //! pong ends the node's report, so the memory of a stall gives a censor no time.
 
 use std::time::Duration;
@@ -16,11 +16,11 @@ use crate::health::ConnectionState;
 /// For how long a pong shows congestion. The resend delay falls earlier, with the latency.
 const CONGESTION_LIFETIME: Duration = Duration::from_secs(10);
 
-/// The greatest resend delay, as a multiple of the configured one.
-const MAX_DELAY_FACTOR: u32 = 6;
+/// While receipts arrive, a node is asked again only this long before its report expires.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(2);
 
 impl Dispatcher {
-    fn count_congested_nodes(&self, now: Duration) -> usize {
+    pub(crate) fn count_congested_nodes(&self, now: Duration) -> usize {
         // A report counts only while the client can ask again.
         let is_congested = |node: &&NodeId| {
             let health = self.router.health(**node);
@@ -36,14 +36,16 @@ impl Dispatcher {
     }
 
     pub(crate) fn check_congestion(&mut self, now: Duration) {
-        if self.resent.is_empty() && self.get_longest_wait(now) < self.config.resend_delay {
+        if self.resent.is_empty() && self.get_longest_wait(now) < self.check_delay {
             return;
         }
+        let lacks_receipts = now >= self.last_receipt_at + self.config.resend_delay / 2;
         for node in self.router.ranking().to_vec() {
             let health = self.router.health_mut(node);
             if health.connection == ConnectionState::Open
                 && !health.is_unavailable(now)
                 && !health.pings.is_check_outstanding
+                && (lacks_receipts || now + RENEWAL_MARGIN >= health.congested_until)
                 && now >= health.checked_at + self.config.resend_delay
             {
                 health.checked_at = now;
@@ -70,20 +72,5 @@ impl Dispatcher {
             let checked_at = health.checked_at;
             self.suspect_unresponsive_nodes(checked_at);
         }
-    }
-
-    /// Returns the resend delay if the cluster or the bank's link is congested.
-    pub(crate) fn find_congested_resend_delay(&self, now: Duration) -> Option<Duration> {
-        let limit = self.config.resend_delay;
-        let min_delay = if self.router.is_overloaded(now) {
-            limit * 2
-        } else if self.count_congested_nodes(now) > self.router.weak_quorum {
-            limit
-        } else {
-            return None;
-        };
-        let latencies = self.monitor.carrier_latencies.iter();
-        let latency = latencies.max().copied().unwrap_or_default();
-        Some((latency * 3 / 2).clamp(min_delay, limit * MAX_DELAY_FACTOR))
     }
 }

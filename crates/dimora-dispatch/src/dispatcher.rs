@@ -59,6 +59,8 @@ pub struct Dispatcher {
     pub(crate) last_latency: Duration,
     /// The age at which a request is first resent, which follows the recent latency.
     pub(crate) first_resend_delay: Duration,
+    /// The same without the nodes' reports. The client asks for those once a request has this age.
+    pub(crate) check_delay: Duration,
     pub(crate) last_receipt_at: Duration,
     pub(crate) last_tick_at: Duration,
     /// Until this time, large requests wait for the uplink instead of being resent.
@@ -76,6 +78,7 @@ impl Dispatcher {
     ) -> Self {
         Self {
             first_resend_delay: config.resend_delay,
+            check_delay: config.resend_delay,
             config,
             router: Router::new(committee, ranking, seed),
             monitor: EntryMonitor::default(),
@@ -146,8 +149,8 @@ impl Dispatcher {
         let later = handshake_deadline.map_or(later, |deadline| deadline.max(soon).min(later));
         match self.pending.first_key_value() {
             Some((_, oldest)) => {
-                let allowance = (self.first_resend_delay.min(self.config.resend_delay))
-                    .min(self.config.timeout);
+                let allowance =
+                    (self.first_resend_delay.min(self.check_delay)).min(self.config.timeout);
                 Some((oldest.submitted_at + allowance).min(later).max(soon))
             }
             None => self.router.has_connections().then_some(later),

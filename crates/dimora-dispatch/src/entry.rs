@@ -16,11 +16,10 @@ use std::time::Duration;
 use dimora_types::{NodeId, Receipt};
 
 use crate::dispatcher::Dispatcher;
-use crate::monitor::{MissingReceipt, Overtaking};
+use crate::monitor::{MissingReceipt, Overtaking, push_latency};
 use crate::pending::{Holder, LARGE_REQUEST_BYTES, PendingRequest};
 use crate::statistics::SlowNodeReport;
 
-const SAMPLE_COUNT: usize = 9;
 const MAX_LATE_FAILURE_COUNT: u32 = 3;
 const MAX_REPORT_COUNT: usize = 16;
 
@@ -35,12 +34,8 @@ impl Dispatcher {
     ) {
         // The latency of a large request is not comparable with that of a probe.
         if pending.request.encoded_len() <= LARGE_REQUEST_BYTES {
-            if self.monitor.latencies.len() == SAMPLE_COUNT {
-                self.monitor.latencies.pop_front();
-            }
-            self.monitor
-                .latencies
-                .push_back(now.saturating_sub(pending.submitted_at));
+            let latency = now.saturating_sub(pending.submitted_at);
+            push_latency(&mut self.monitor.latencies, latency);
             if let Some(first) = pending.holders.first() {
                 let latency = now.saturating_sub(first.sent_at);
                 self.router.health_mut(first.node).record_latency(latency);
@@ -74,10 +69,7 @@ impl Dispatcher {
         if carrier.is_repeat {
             return;
         }
-        if self.monitor.carrier_latencies.len() == SAMPLE_COUNT {
-            self.monitor.carrier_latencies.pop_front();
-        }
-        (self.monitor.carrier_latencies).push_back(now.saturating_sub(carrier.sent_at));
+        self.record_carrier_latency(pending, now.saturating_sub(carrier.sent_at), now);
         let is_prompt = self.is_prompt(carrier.sent_at, now);
         if is_prompt && carrier.sent_at >= pending.holders[0].sent_at + allowance {
             self.release_rotated_requests(pending, *carrier, now);

@@ -34,6 +34,7 @@ mod rate_limits;
 mod relay;
 mod request_class;
 mod resend;
+mod resend_delay;
 mod retries;
 mod router;
 mod scheduling_delay;

@@ -1,6 +1,7 @@
 //! The observations by which the dispatcher judges its entry node.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +9,23 @@ use dimora_types::{Digest, NodeId, SignedRequest};
 
 use crate::pending::Holder;
 
+const LATENCY_COUNT: usize = 9;
+
+/// Keeps the newest [`LATENCY_COUNT`].
+pub(crate) fn push_latency(latencies: &mut VecDeque<Duration>, latency: Duration) {
+    if latencies.len() == LATENCY_COUNT {
+        latencies.pop_front();
+    }
+    latencies.push_back(latency);
+}
+
 #[derive(Default)]
 pub(crate) struct EntryMonitor {
     pub latencies: VecDeque<Duration>,
     /// From the sending to the node whose lane has carried the request, so without a censor's delay.
     pub carrier_latencies: VecDeque<Duration>,
+    /// From the first to the last of the newest receipts, if all of those were slow.
+    pub slow_period: Option<Range<Duration>>,
     pub missing_receipt: Option<MissingReceipt>,
     pub overtaking: Option<Overtaking>,
     /// At most one per node.

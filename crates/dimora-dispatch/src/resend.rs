@@ -33,7 +33,7 @@ impl Dispatcher {
         self.expire_queries(now);
         self.monitor_entry_node(now);
         self.leave_silent_nodes(now);
-        self.update_first_resend_delay(now);
+        self.update_resend_delays(now);
         self.select_overdue_requests(now);
         for sequence in self.resent.clone() {
             self.resend_request(sequence, now);
@@ -134,19 +134,6 @@ impl Dispatcher {
         }
     }
 
-    /// Resends early only where that costs no handshake. The lower bound leaves the entry node the
-    /// allowance that `entry` grants it.
-    fn update_first_resend_delay(&mut self, now: Duration) {
-        let limit = self.config.resend_delay;
-        if let Some(delay) = self.find_congested_resend_delay(now) {
-            self.first_resend_delay = delay;
-            return;
-        }
-        self.first_resend_delay = (self.monitor.get_median_latency())
-            .filter(|_| self.router.has_standby_connections(now))
-            .map_or(limit, |median| (median * 3 / 2).clamp(limit * 3 / 5, limit));
-    }
-
     /// Fills the window with the oldest and the newest overdue requests in turn. A node that orders
     /// the newest must order all before it, so it gains nothing from knowing the samples.
     fn select_overdue_requests(&mut self, now: Duration) {
@@ -178,7 +165,7 @@ impl Dispatcher {
         let old = (self.pending.iter()).take_while(|(_, it)| now >= it.submitted_at + delay);
         let overdue = old.filter(|(sequence, pending)| {
             !pending.holders.is_empty()
-                && now >= pending.held_since + delay + self.get_relay_delay(**sequence, pending)
+                && now >= self.get_resend_time(**sequence, pending)
                 && (allows_large_sample || !is_large(sequence))
                 && !self.resent.contains(sequence)
         });
@@ -204,18 +191,19 @@ impl Dispatcher {
         {
             self.remove_holder(sequence, holder.node, now);
         }
-        let pending = &self.pending[&sequence];
-        let age = now.saturating_sub(pending.held_since + self.get_relay_delay(sequence, pending));
         // Requests outside the window move only after the sample's receipt, one round trip later, so
-        // the few banks that have some do not wait. A missing standby connection costs as much.
+        // the few banks that have some do not wait. A missing standby connection costs as much, and a long resend delay leaves less.
         let spread_delay = if self.pending.len() > RESEND_WINDOW {
             Duration::ZERO
-        } else if self.router.has_standby_connections(now) {
+        } else if self.router.has_standby_connections(now)
+            && self.first_resend_delay <= self.config.resend_delay
+        {
             self.config.resend_delay * 3 / 5
         } else {
             self.config.resend_delay / 2
         };
-        let is_late = age >= self.first_resend_delay + spread_delay;
+        let is_late =
+            now >= self.get_resend_time(sequence, &self.pending[&sequence]) + spread_delay;
         let max_holder_count =
             self.router.weak_quorum + usize::from(self.is_congestion_unconfirmed(now));
         let holder_count = if is_late { max_holder_count } else { 2 };

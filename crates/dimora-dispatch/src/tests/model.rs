@@ -81,6 +81,7 @@ pub struct Model {
     /// Returns true if a node refuses a request for its kind.
     pub is_rate_limited: RateLimit,
     pub submit_count: usize,
+    pub ping_count: usize,
     pub connect_count: usize,
     /// The wait and the result of each completed request.
     pub results: Vec<(Duration, Result<Receipt, DispatchError>)>,
@@ -119,6 +120,7 @@ impl Model {
             uploaded_bytes: 0,
             is_rate_limited: Box::new(|_, _, _| false),
             submit_count: 0,
+            ping_count: 0,
             connect_count: 0,
             results: Vec::new(),
             completed_calls: Vec::new(),
@@ -392,6 +394,7 @@ impl Model {
                         _ => (0, Message::Ping),
                     };
                     self.submit_count += usize::from(matches!(message, Message::Submit(_)));
+                    self.ping_count += usize::from(matches!(message, Message::Ping));
                     let is_queued = matches!(self.modes[node.index()], Mode::Admitting(_));
                     if is_queued || self.uplink_bytes_per_s.is_some() {
                         self.uploads[node.index()].push_back((byte_count, message));
