@@ -46,7 +46,6 @@ fn large_requests_of_one_bank_delay_no_small_bank_by_1500_ms_on_slow_executors()
 
 /// The bank offers 3.3 times the capacity, in requests that each take 670 ms to execute.
 #[test]
-#[should_panic(expected = "a small bank waits")]
 fn overload_by_large_requests_of_one_bank_delays_no_small_bank_by_5_s() {
     let mut simulation = run_large_requests(2000, 5.0);
     simulation.run_for(from_s(2)).unwrap();
