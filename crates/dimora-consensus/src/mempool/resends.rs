@@ -16,6 +16,9 @@ use crate::lanes::Lane;
 /// The most that a censoring entry node can add by sending a batch that is never certified.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
 
+/// A large batch reaches the nodes at different times, and a copy would need as long for its own upload.
+const HELD_BYTES_PER_MS: usize = 1000;
+
 /// How often the awaited resends that have been executed are forgotten.
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -141,8 +144,9 @@ impl Resends {
     ) {
         self.held_bytes += request.encoded_len();
         self.await_request(&request, location);
-        self.held
-            .push_back((request, running_time + own_delay.min(MAX_HOLD_DURATION)));
+        let upload_time = Duration::from_millis((request.encoded_len() / HELD_BYTES_PER_MS) as u64);
+        let hold_duration = own_delay.saturating_add(upload_time).min(MAX_HOLD_DURATION);
+        self.held.push_back((request, running_time + hold_duration));
     }
 
     /// Suspends the ends of the holds while a copy in the own lane would get no certificate either. They
