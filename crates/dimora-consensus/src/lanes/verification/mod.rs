@@ -21,7 +21,7 @@ use crate::environment::Environment;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use lane_rates::LaneRates;
-use ranking::rank_verifiers;
+use ranking::{is_load_high, rank_verifiers};
 use substitutes::{CertificationTimer, Substitutes, VERIFIER_TIMEOUT};
 use withdrawal::Withdrawal;
 
@@ -142,9 +142,14 @@ impl Verifier {
         }
         // Hostile verifiers can keep the certificates late, but that delays no check of this node.
         let is_overloaded = own_load.is_congested && uptime < self.backlogged_until;
+        let is_cluster_busy = is_load_high(&env.committee, &self.ranked_rates);
         for (owner, duty) in env.committee.nodes().zip(&mut self.duties) {
             let lane = &lanes[owner.index()];
-            (duty.substitutes).set_load(self.ranked_rates[owner.index()], is_overloaded);
+            (duty.substitutes).set_load(
+                self.ranked_rates[owner.index()],
+                is_overloaded,
+                is_cluster_busy,
+            );
             // A node that is late itself cannot tell whether the others are.
             if has_backlog || was_paused {
                 duty.substitutes.reset_timers();

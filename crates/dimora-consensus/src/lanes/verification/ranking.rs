@@ -28,6 +28,16 @@ enum Location {
     Elsewhere,
 }
 
+fn compute_mean_load(rates: &[u64], verifier_count: usize) -> u64 {
+    let total_load = rates.iter().sum::<u64>() * verifier_count as u64;
+    (total_load + PRIMARY_EXTRA_LOAD) / rates.len() as u64
+}
+
+/// Returns true if `rates` make the nodes' processors matter more than a short delay.
+pub fn is_load_high(committee: &Committee, rates: &[u64]) -> bool {
+    compute_mean_load(rates, committee.weak_quorum()) > MIN_LOAD_LIMIT
+}
+
 /// Returns a ranking of all nodes per lane, which starts with its owner. `rates` are by lane, in
 /// thousands of requests per second.
 pub fn rank_verifiers(committee: &Committee, primary: NodeId, rates: &[u64]) -> Vec<Vec<NodeId>> {
@@ -40,12 +50,11 @@ pub fn rank_verifiers(committee: &Committee, primary: NodeId, rates: &[u64]) -> 
     loads[primary.index()] += PRIMARY_EXTRA_LOAD;
 
     // Every lane chooses its designated peers before any chooses a substitute. Under a high load the
-    // first substitutes are nearly always at work, so they are balanced too.
+    // first substitutes are often at work, so they are balanced too.
     let peer_count = committee.max_faulty();
     let substitute_steps = (peer_count..peer_count + peer_count / 2).map(|index| index..index + 1);
     for indexes in std::iter::once(0..peer_count).chain(substitute_steps) {
-        let total_load = rates.iter().sum::<u64>() * (indexes.end as u64 + 1) + PRIMARY_EXTRA_LOAD;
-        let mean_load = total_load / committee.node_count() as u64;
+        let mean_load = compute_mean_load(rates, indexes.end + 1);
         let load_limit = (mean_load * LOAD_LIMIT_PERCENT / 100).max(MIN_LOAD_LIMIT);
         // Lanes under 1,000 requests/s ignore the loads, or all of them would choose the same nodes.
         for owner in owners.iter().filter(|owner| rates[owner.index()] > 0) {
@@ -142,6 +151,13 @@ mod tests {
             assert!(ranking.into_iter().eq(committee.nodes()));
         }
         loads.into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn load_is_high_at_450_000_requests_per_s_and_not_at_250_000() {
+        let committee = create_committee(REFERENCE_REGIONS);
+        assert!(!is_load_high(&committee, &[20; 13]));
+        assert!(is_load_high(&committee, &[34; 13]));
     }
 
     #[test]

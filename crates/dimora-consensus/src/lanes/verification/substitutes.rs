@@ -17,6 +17,10 @@ use crate::peers::Peers;
 /// is just under one tick. The batch may be certified, so a substitute stays while the lag lasts.
 const LAG_TIMEOUT: Duration = Duration::from_millis(20);
 
+/// This replaces [`LAG_TIMEOUT`] while the signatures take a large part of every node. Punctual verifiers then
+/// check in long rounds, and some are distant. It is just under three ticks.
+const BUSY_LAG_TIMEOUT: Duration = Duration::from_millis(70);
+
 /// How long a substitute stays after the last lag.
 const LAG_SUBSTITUTE_DURATION: Duration = Duration::from_secs(2);
 
@@ -110,6 +114,7 @@ pub struct Substitutes {
     /// Only for a heavy lane.
     long_lag: LagSampler,
     is_heavy: bool,
+    is_cluster_busy: bool,
     /// For how long the height of `stored_timer` has waited for its certificate.
     certificate_wait: Duration,
     for_lag: ExpiringCount,
@@ -139,7 +144,8 @@ impl Substitutes {
 
     /// `rate` is the lane's, in thousands of requests per second. `is_overloaded` says whether this node's own
     /// batches and checks queue. An overload keeps every certificate late, and substitutes would take its capacity.
-    pub fn set_load(&mut self, rate: u64, is_overloaded: bool) {
+    pub fn set_load(&mut self, rate: u64, is_overloaded: bool, is_cluster_busy: bool) {
+        self.is_cluster_busy = is_cluster_busy;
         self.is_heavy = rate >= MIN_HEAVY_RATE || (is_overloaded && rate > 0);
     }
 
@@ -162,11 +168,15 @@ impl Substitutes {
         };
         let stored_height = (lane.find_stored_height(&env.committee)).max(lane.certified().height);
 
-        if let Some(height) = (self.short_lag).poll_height(stored_height, LAG_TIMEOUT, uptime) {
+        let lag_timeout = match self.is_cluster_busy {
+            true => BUSY_LAG_TIMEOUT,
+            false => LAG_TIMEOUT,
+        };
+        if let Some(height) = (self.short_lag).poll_height(stored_height, lag_timeout, uptime) {
             // This adds less than half to the work, and nothing in a cluster of 4 nodes.
             let count = count_late_verifiers(height).min(env.committee.max_faulty() / 2);
             let duration = match self.is_heavy {
-                true => HEAVY_LAG_SUBSTITUTE_DURATION,
+                true => HEAVY_LAG_SUBSTITUTE_DURATION.max(2 * lag_timeout),
                 false => LAG_SUBSTITUTE_DURATION,
             };
             self.for_lag.raise_count(count, duration, uptime);
