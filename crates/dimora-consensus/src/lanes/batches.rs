@@ -62,6 +62,8 @@ impl Lanes {
 
     fn store_batch(&mut self, env: &Environment, stored: StoredBatch) -> Notices {
         let batch = stored.batch.clone();
+        let upload_bytes = stored.size_bytes() * (env.committee.node_count() - 1);
+        self.upload_time.record_batch(upload_bytes, env.uptime());
         self.lanes[batch.lane().index()].insert(stored, &env.config);
         Notice::BatchStored(batch).into()
     }

@@ -9,10 +9,12 @@ mod blocks;
 mod epochs;
 mod floors;
 mod lane;
+mod upload_time;
 mod verification;
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dimora_types::{
     Cut, CutCertificate, Height, NodeId, ProposalCertificate, SignedBatch, SignedVoteVector,
@@ -28,6 +30,7 @@ use ack_pacing::AckPacer;
 pub use ack_pacing::{Backlog, LaneShare, MasterDelay};
 pub use blocks::Availability;
 pub use lane::{Lane, build_cut_certificate, build_tip_certificates, compute_batch_size};
+use upload_time::UploadTime;
 pub use verification::OwnLoad;
 use verification::Verifier;
 
@@ -36,6 +39,7 @@ pub struct Lanes {
     lanes: Vec<Lane>,
     verifier: Verifier,
     ack_pacer: AckPacer,
+    upload_time: UploadTime,
     /// The certified height at which this node's own lane is blocked.
     blocked_height: ConditionTimer<Height>,
 }
@@ -77,6 +81,7 @@ impl Lanes {
             lanes: lanes.collect(),
             verifier: Verifier::new(node_count),
             ack_pacer: AckPacer::new(&env.config),
+            upload_time: UploadTime::default(),
             blocked_height: ConditionTimer::default(),
         }
     }
@@ -87,6 +92,11 @@ impl Lanes {
 
     pub fn get_certified_heights(&self) -> Vec<Height> {
         self.iter().map(|lane| lane.certified().height).collect()
+    }
+
+    /// Returns for how long an uncertified batch may still be on its way from its owner.
+    pub fn get_upload_time(&self, env: &Environment) -> Duration {
+        self.upload_time.get_duration(env.uptime())
     }
 
     pub fn record_acks(&mut self, vote_vector: &Arc<SignedVoteVector>) {

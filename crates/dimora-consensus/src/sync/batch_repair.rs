@@ -102,6 +102,12 @@ impl BatchRepair {
             self.is_fetch_speculative = false;
             self.timer.cancel_fetch();
         }
+        // The master's primary does not wait, since an owner could withhold a batch to make it late.
+        let is_in_transit = certified_tip.is_none()
+            && local.peers[self.owner].get_progress(uptime).is_some()
+            && local.agreement.master().primary() != local.env.node;
+        let upload_time = local.lanes.get_upload_time(local.env) * u32::from(is_in_transit);
+        self.timer.set_delay(TRANSIT_ALLOWANCE.max(upload_time));
         let get_ack = |peer: &Peer| -> Option<Tip> {
             let vote_vector = peer.vote_vector()?;
             let budget = self.discard_budgets.get(&vote_vector.signer());

@@ -81,6 +81,10 @@ impl<Position: Ord + Copy> RepairTimer<Position> {
         }
     }
 
+    pub fn set_delay(&mut self, delay: Duration) {
+        self.delay = delay;
+    }
+
     /// Returns the peer to ask now: a responsive one that has stayed ahead of `own_position`.
     /// `get_claim` gives a peer's position. The fetch is complete once this node has reached it.
     pub fn poll_source(

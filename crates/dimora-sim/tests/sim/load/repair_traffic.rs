@@ -69,6 +69,35 @@ impl Behavior for CountBatches {
     }
 }
 
+/// Each batch has 1.7 MB, and takes 400 ms to reach the 12 peers over 400 Mbit/s.
+#[test]
+fn large_batches_in_transit_are_not_fetched() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 13).with_interval(from_ms(20)));
+    simulation.check_progress(from_s(5))?;
+    let nodes: Vec<_> = simulation.committee().nodes().collect();
+    simulation.start_fault(Fault::Link {
+        sources: nodes.clone(),
+        targets: nodes,
+        conditions: LinkConditions {
+            bulk_time_per_byte: from_s(12) / 50_000_000,
+            ..Default::default()
+        },
+    });
+    simulation.start_load(Load {
+        size: 800..=800,
+        details_bytes: 2000,
+        ..Load::new(2.0)
+    });
+    simulation.run_for(from_s(3))?;
+    let completed_count = simulation.record().completions.len();
+    let fetches = Arc::default();
+    add_behavior(&simulation, NodeId(12), RecordFetches(Arc::clone(&fetches)));
+    simulation.run_for(from_s(3))?;
+    assert!(simulation.record().completions.len() >= completed_count + 3);
+    assert_eq!(fetches.lock().unwrap().len(), 0);
+    Ok(())
+}
+
 #[test]
 fn delayed_batches_are_fetched_less_than_twice() -> TestResult {
     let (mut simulation, node) = (start_busy_cluster()?, NodeId(12));
