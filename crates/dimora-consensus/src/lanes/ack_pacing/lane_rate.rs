@@ -139,9 +139,8 @@ impl LaneRate {
             let exempt_rate = self.find_exempt_rate(accounts, own_index);
             self.exempt_limit = self.min_limit.max(exempt_rate * EXEMPT_RATE_FACTOR);
             let has_busy_lane = greatest_rate > self.exempt_limit
-                || accounts
-                    .iter()
-                    .any(|it| !it.has_credit() && it.recent_rate > self.exempt_limit);
+                || (accounts.iter().any(|it| !it.has_credit())
+                    && !is_correct_lane_blocked(accounts));
             self.adjust_limit(
                 has_busy_lane.then_some(greatest_rate),
                 correct_rate * UNCONGESTED_RATE_FACTOR,
@@ -164,12 +163,10 @@ impl LaneRate {
         self.sample_count += 1;
     }
 
-    /// If more than f lanes lack credit, a correct one does. So the limit needs no room for the load that
-    /// many banks bring at once, and a backlog does not wait for a limit that its own cause has lowered.
+    /// By this the limit needs no room for the load that many banks bring at once, and a backlog does not
+    /// wait for a limit that its own cause has lowered.
     fn follow_correct_lanes(&mut self, accounts: &mut [&mut RateAccount], elapsed: Duration) {
-        let blocked_count = accounts.iter().filter(|it| !it.has_credit()).count();
-        let is_correct_lane_blocked = blocked_count > (accounts.len() - 1) / 3;
-        if is_correct_lane_blocked && !self.is_disk_late {
+        if is_correct_lane_blocked(accounts) && !self.is_disk_late {
             let factor = elapsed.div_duration_f64(DOUBLING_TIME).min(1.0).exp2();
             self.exempt_limit = self.get_current_limit() * factor;
             self.limit = self.limit.max(self.exempt_limit);
@@ -191,7 +188,7 @@ impl LaneRate {
         correct_demand.max(accounts[own_index].estimate_demand(limit))
     }
 
-    /// `greatest_rate` is `None` if no lane is above `exempt_limit`.
+    /// `greatest_rate` is `None` unless a lane is above `exempt_limit`, or up to f lanes lack credit.
     fn adjust_limit(&mut self, greatest_rate: Option<f64>, uncongested_limit: f64) {
         let delay = self.delay_sum / self.sample_count;
         let previous_delay = std::mem::replace(&mut self.previous_delay, delay);
@@ -208,6 +205,12 @@ impl LaneRate {
         let max_limit = self.get_max_limit().max(uncongested_limit);
         self.limit = self.limit.clamp(self.min_limit, max_limit);
     }
+}
+
+/// If more than f lanes lack credit, a correct one does.
+fn is_correct_lane_blocked(accounts: &[&mut RateAccount]) -> bool {
+    let blocked_count = accounts.iter().filter(|it| !it.has_credit()).count();
+    blocked_count > (accounts.len() - 1) / 3
 }
 
 #[cfg(test)]
