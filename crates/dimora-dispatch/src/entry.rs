@@ -71,8 +71,14 @@ impl Dispatcher {
         }
         self.record_carrier_latency(pending, now.saturating_sub(carrier.sent_at), now);
         let is_prompt = self.is_prompt(carrier.sent_at, now);
-        if is_prompt && carrier.sent_at >= pending.holders[0].sent_at + allowance {
-            self.release_rotated_requests(pending, *carrier, now);
+        if carrier.sent_at >= pending.holders[0].sent_at + allowance {
+            if is_prompt {
+                self.release_rotated_requests(pending, *carrier, now);
+            }
+            // That includes the node that has had the new requests since the first holder was overdue.
+            for holder in pending.holders.iter().filter(|it| it.node != lane) {
+                self.schedule_progress_check(holder.node, *carrier, now);
+            }
         }
         for holder in &pending.holders {
             let lead = carrier.sent_at.saturating_sub(holder.sent_at);
@@ -88,11 +94,9 @@ impl Dispatcher {
                     now,
                 );
                 if is_prompt {
-                    self.move_requests(holder.node, now);
+                    self.move_requests(holder.node, 1, now);
                 } else if lead >= self.estimate_queue_difference(carrier.sent_at, now) {
                     self.release_movable_requests(holder.node, now);
-                } else {
-                    self.schedule_progress_check(holder.node, *carrier, now);
                 }
             } else if holder.node == lane && lane != sender {
                 let missing = MissingReceipt {

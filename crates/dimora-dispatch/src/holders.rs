@@ -141,6 +141,7 @@ impl Dispatcher {
             let pending = &self.pending[&sequence];
             if is_routed {
                 self.parked.remove(sequence, pending);
+                self.spread_repeatedly_held_request(sequence, now);
             } else if pending.refusers.union(pending.rate_limit.refusers).count() == 0 {
                 // No node is excluded for this request alone, so none can take a later one.
                 return;

@@ -91,7 +91,7 @@ impl Dispatcher {
                 self.record_limited_receipt(&pending, node, now);
                 self.judge_holders(&pending, node, &receipt, now);
                 if let Some(sequence) = sample {
-                    self.schedule_order_check(sequence, &pending, now);
+                    self.schedule_order_check(sequence, &pending, receipt.lane(), now);
                 }
                 if pending.request.encoded_len() > LARGE_REQUEST_BYTES {
                     self.upload_queue.progress_at = now;

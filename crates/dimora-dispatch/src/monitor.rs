@@ -8,6 +8,7 @@ use std::time::Duration;
 use dimora_types::{Digest, NodeId, SignedRequest};
 
 use crate::pending::Holder;
+use crate::request_class::RequestClass;
 
 const LATENCY_COUNT: usize = 9;
 
@@ -62,13 +63,17 @@ pub(crate) struct Overtaking {
 pub(crate) struct OrderCheck {
     pub sequence: u64,
     pub holder: Holder,
+    /// The sample's class, if the lane of `holder` has carried it from that sending.
+    pub ordered_class: Option<RequestClass>,
     pub deadline: Duration,
 }
 
-/// A copy that was sent at `sent_before` has overtaken `node`, which must order a request by `deadline`.
+/// A copy has overtaken `node`, which must order some request before its oldest has waited for `max_latency`.
 pub(crate) struct ProgressCheck {
     pub node: NodeId,
-    pub sent_before: Duration,
+    pub max_latency: Duration,
+    /// Whether the copy's receipt was prompt.
+    pub was_prompt: bool,
     pub started_at: Duration,
     pub deadline: Duration,
 }

@@ -47,8 +47,8 @@ impl Dispatcher {
     }
 
     /// Moves the requests that only `node` holds. The cluster must have answered promptly just now.
-    pub(crate) fn move_requests(&mut self, node: NodeId, now: Duration) {
-        let mut repeatedly_held = Vec::new();
+    /// `hostile_count` is the number of nodes that are shown to have had a part in it.
+    pub(crate) fn move_requests(&mut self, node: NodeId, hostile_count: usize, now: Duration) {
         for sequence in self.list_movable_requests(node, now) {
             if let Some(pending) = self.pending.get_mut(&sequence)
                 && pending.holders.len() == 1
@@ -56,17 +56,20 @@ impl Dispatcher {
                 // Its resend delay restarts. Otherwise it would be overdue at once, and occupy the
                 // resend window before its next holder has had time to order it.
                 pending.held_since = now;
-                pending.move_count += 1;
-                if pending.move_count == MAX_MOVE_COUNT {
-                    repeatedly_held.push(sequence);
-                }
+                pending.move_count += hostile_count;
             }
         }
         self.release_movable_requests(node, now);
+    }
+
+    /// Call it when a request that had no holder has been sent.
+    pub(crate) fn spread_repeatedly_held_request(&mut self, sequence: u64, now: Duration) {
         let weak_quorum = self.router.weak_quorum;
-        for sequence in repeatedly_held {
-            self.add_holders_while(sequence, now, |it| it.recipients.count() < weak_quorum);
-        }
+        self.add_holders_while(sequence, now, |it| {
+            it.move_count >= MAX_MOVE_COUNT
+                && !it.holders.is_empty()
+                && it.recipients.count() < weak_quorum
+        });
     }
 
     /// New requests went to another node of the region when `sample` became overdue. They move
@@ -94,6 +97,7 @@ impl Dispatcher {
         &mut self,
         sequence: u64,
         sample: &PendingRequest,
+        lane: NodeId,
         now: Duration,
     ) {
         if let [holder, .., last] = sample.holders[..]
@@ -103,6 +107,8 @@ impl Dispatcher {
             self.order_checks.push(OrderCheck {
                 sequence,
                 holder,
+                ordered_class: (holder.node == lane && !holder.is_repeat)
+                    .then(|| sample.get_class()),
                 deadline: self.compute_receipt_deadline(holder.sent_at, now),
             });
         }
@@ -113,39 +119,54 @@ impl Dispatcher {
             let check = self.order_checks.swap_remove(index);
             let Holder { node, sent_at, .. } = check.holder;
             let is_skipped = |pending: &PendingRequest| matches!(pending.holders[..], [it] if it.node == node && it.sent_at <= sent_at);
-            if self
-                .pending
-                .range(..check.sequence)
-                .any(|(_, it)| is_skipped(it))
-            {
+            let mut earlier = self.pending.range(..check.sequence).map(|(_, it)| it);
+            if let Some(skipped) = earlier.find(|it| is_skipped(it)) {
+                // No correct node reorders a class, so this one has learnt of the sample from a colluder.
+                let has_colluder = check.ordered_class == Some(skipped.get_class());
                 self.avoid_node(node, "it holds requests that were not resent", now);
-                self.move_requests(node, now);
+                self.move_requests(node, if has_colluder { MAX_MOVE_COUNT } else { 1 }, now);
             }
         }
     }
 
-    /// In a slow cluster, `carrier` may have overtaken `node` because of a shorter queue. A queue delivers some
-    /// of the bank's requests within another half of the latency, and a censor does not.
+    /// `carrier` may have overtaken `node` because of a shorter queue. A queue delivers some of the bank's
+    /// requests within another half of the latency, and a censor does not.
     pub(crate) fn schedule_progress_check(&mut self, node: NodeId, carrier: Holder, now: Duration) {
+        let latency = now.saturating_sub(carrier.sent_at);
+        let was_prompt = self.is_prompt(carrier.sent_at, now);
         let checks = &mut self.monitor.progress_checks;
         if checks.iter().all(|it| it.node != node) {
             checks.push(ProgressCheck {
                 node,
-                sent_before: carrier.sent_at,
+                max_latency: (latency * 3 / 2).max(self.config.resend_delay),
+                was_prompt,
                 started_at: now,
-                deadline: now + now.saturating_sub(carrier.sent_at) / 2,
+                deadline: now + latency / 2,
             });
         }
     }
 
     pub(crate) fn run_progress_checks(&mut self, now: Duration) {
         let checks = (self.monitor.progress_checks).extract_if(.., |it| now >= it.deadline);
-        for check in checks.collect::<Vec<_>>() {
-            let mut holders = self.pending.values().flat_map(|it| &it.holders);
+        for mut check in checks.collect::<Vec<_>>() {
+            let mut first_holders = self.pending.values().filter_map(|it| it.holders.first());
             if self.router.health(check.node).ordered_at < check.started_at
-                && holders.any(|it| it.node == check.node && it.sent_at <= check.sent_before)
+                && let Some(oldest) = first_holders.find(|it| it.node == check.node)
             {
-                self.release_movable_requests(check.node, now);
+                check.deadline = oldest.sent_at + check.max_latency;
+                if now < check.deadline {
+                    self.monitor.progress_checks.push(check);
+                    continue;
+                }
+                self.avoid_node(
+                    check.node,
+                    "it orders no request, while another node does",
+                    now,
+                );
+                match check.was_prompt {
+                    true => self.move_requests(check.node, 1, now),
+                    false => self.release_movable_requests(check.node, now),
+                }
             }
         }
     }

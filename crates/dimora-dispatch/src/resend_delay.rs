@@ -36,18 +36,26 @@ impl Dispatcher {
         if pending.request.encoded_len() > LARGE_REQUEST_BYTES {
             return;
         }
-        let is_slow = latency > self.get_min_resend_delay();
+        // A node that orders only the samples makes those slow too, but a slow cluster skips no older request.
+        let has_skipped = pending.holders.len() > 1
+            && !self.is_cluster_slow()
+            && self.get_longest_wait(now) > latency + self.config.resend_delay / 4;
+        let is_slow = latency > self.get_min_resend_delay() && !has_skipped;
         let started_at = self.monitor.slow_period.as_ref().map_or(now, |it| it.start);
         self.monitor.slow_period = is_slow.then_some(started_at..now);
+    }
+
+    /// The receipts of a stall arrive together, and say nothing about the next ones.
+    fn is_cluster_slow(&self) -> bool {
+        let period = self.monitor.slow_period.as_ref();
+        period.is_some_and(|it| it.end >= it.start + self.config.resend_delay)
     }
 
     pub(crate) fn update_resend_delays(&mut self, now: Duration) {
         let limit = self.config.resend_delay;
         let carrier_latencies = self.monitor.carrier_latencies.iter();
         let latency = carrier_latencies.max().copied().unwrap_or_default();
-        // The receipts of a stall arrive together, and say nothing about the next ones.
-        let is_slow =
-            (self.monitor.slow_period.as_ref()).is_some_and(|it| it.end >= it.start + limit);
+        let is_slow = self.is_cluster_slow();
         self.check_delay = match is_slow {
             true => (latency * 2).clamp(limit, limit * MAX_SLOW_FACTOR),
             false => limit,

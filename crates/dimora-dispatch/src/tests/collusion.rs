@@ -66,7 +66,7 @@ fn censoring_region_gains_no_time_from_a_recent_outage() {
 
 #[test]
 fn colluding_entry_nodes_cannot_hold_a_burst() {
-    for (hostile_count, limit_ms) in [(1, 1100), (4, 2000)] {
+    for (hostile_count, limit_ms) in [(1, 1100), (4, 1100)] {
         let mut model = create_default_model();
         warm_up_client(&mut model);
         model.modes[..hostile_count].fill(Mode::OrderingSamples);
@@ -123,9 +123,7 @@ fn entry_nodes_cannot_end_their_own_backoff_to_keep_requests() {
     }
 }
 
-/// A request goes to f+1 nodes only after two have held it.
 #[test]
-#[should_panic(expected = "colluding entry nodes delay a bank by")]
 fn colluding_entry_nodes_delay_a_bank_at_most_1500_ms() {
     let mut model = create_default_model();
     warm_up_client(&mut model);
@@ -137,9 +135,7 @@ fn colluding_entry_nodes_delay_a_bank_at_most_1500_ms() {
     );
 }
 
-/// The wait grows with the rate of a lasting load, to 3.3 s at 4,000 requests/s.
 #[test]
-#[should_panic(expected = "colluding entry nodes delay a lasting load by")]
 fn colluding_entry_nodes_delay_a_lasting_load_no_more_than_a_burst() {
     let mut model = create_default_model();
     model.run(3000, 30);
@@ -149,21 +145,35 @@ fn colluding_entry_nodes_delay_a_lasting_load_no_more_than_a_burst() {
     model.run(3000, 0);
     let wait = model.get_longest_wait();
     assert!(
-        wait <= Duration::from_secs(2),
+        wait <= Duration::from_millis(1500),
         "colluding entry nodes delay a lasting load by {wait:?}"
     );
 }
 
-/// The burst exceeds the initial send window, and waits 3.9 s.
+/// The burst exceeds the initial send window.
 #[test]
-#[should_panic(expected = "colluding entry nodes delay a large burst by")]
 fn colluding_entry_nodes_delay_a_large_burst_no_more_than_a_small_one() {
     let mut model = create_default_model();
     warm_up_client(&mut model);
     model.modes[..4].fill(Mode::OrderingSamples);
     let wait_ms = measure_longest_wait_ms(&mut model, 10, 5000);
     assert!(
-        wait_ms <= 2000,
+        wait_ms <= 1500,
         "colluding entry nodes delay a large burst by {wait_ms} ms"
+    );
+}
+
+/// The first node orders in sequence, so it shows no collusion, and the requests that leave it need a second round.
+#[test]
+#[should_panic(expected = "a slow reader and its colluders delay a burst by")]
+fn slow_reader_and_its_colluders_delay_a_burst_at_most_1500_ms() {
+    let mut model = create_default_model();
+    warm_up_client(&mut model);
+    model.modes[0] = Mode::Admitting(1);
+    model.modes[1..4].fill(Mode::OrderingSamples);
+    let wait_ms = measure_longest_wait_ms(&mut model, 10, 1000);
+    assert!(
+        wait_ms <= 1500,
+        "a slow reader and its colluders delay a burst by {wait_ms} ms"
     );
 }
