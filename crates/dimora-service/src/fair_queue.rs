@@ -9,11 +9,12 @@
 //! requests, so an overload sheds new payments and completes those that it has begun. A member's resolutions have a
 //! queue of their own, so that they do not wait behind its other requests.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use dimora_consensus::compute_window_bytes;
 use dimora_storage::ExecutedBlock;
-use dimora_types::{NodeId, ReplicaStatus, Submitter};
+use dimora_types::{NodeId, ReplicaStatus, Submitter, TransferResult};
 use foldhash::HashMap;
 
 use crate::effect::Barrier;
@@ -38,6 +39,8 @@ struct MemberState {
     /// The same for its executed requests of all lanes, each of which counts as `last_request_bytes`.
     cluster_usage_bytes: usize,
     last_request_bytes: usize,
+    /// Its executed transfers of all lanes that have moved or reserved money, which no copy of a request does.
+    new_transfer_bytes: usize,
     /// The charge for the resolutions of its executed reservations.
     reservation_bytes: usize,
     /// Its prepaid resolutions, which rank it only among those.
@@ -122,6 +125,7 @@ impl FairQueue {
         if self.members.is_empty() {
             return;
         }
+        let is_queueing = !self.is_empty();
         let mut resolving_indexes = block.resolving_indexes.iter().peekable();
         for (index, outcome) in (0..).zip(&block.outcomes) {
             let mut has_resolved = false;
@@ -131,8 +135,16 @@ impl FairQueue {
                     self.credits.refund_resolution(outcome.submitter);
                 }
             }
-            if !has_resolved && let Some(member) = self.members.get_mut(&outcome.submitter) {
-                member.cluster_usage_bytes += member.last_request_bytes;
+            let member = match self.members.entry(outcome.submitter) {
+                _ if has_resolved => continue,
+                Entry::Vacant(_) if !is_queueing => continue,
+                entry => entry.or_default(),
+            };
+            member.cluster_usage_bytes += member.last_request_bytes;
+            if let Some(results) = outcome.outcome.get_results() {
+                let is_new = |it: &&TransferResult| it.status.is_success() && !it.is_duplicate;
+                let new_count = results.iter().filter(is_new).count();
+                member.new_transfer_bytes += compute_window_bytes(0, new_count);
             }
         }
     }
@@ -187,7 +199,7 @@ impl FairQueue {
             member.decay_usage();
             let empty_queues = member.queues.iter_mut().filter(|it| it.is_empty());
             empty_queues.for_each(|queue| queue.finish_period(false, &mut excess));
-            member.usage_bytes + member.prepaid_bytes > 0
+            member.usage_bytes + member.new_transfer_bytes + member.prepaid_bytes > 0
                 || member.queues.iter().any(|it| !it.is_empty())
         });
         self.update_queues(|queue| queue.finish_period(is_overloaded, &mut excess));
@@ -272,7 +284,8 @@ impl MemberState {
     fn compute_usage_bytes(&self, max_node_count: usize) -> usize {
         let served_bytes = (self.cluster_usage_bytes)
             .min(self.usage_bytes * max_node_count)
-            .max(self.usage_bytes);
+            .max(self.usage_bytes)
+            .max(self.new_transfer_bytes);
         served_bytes + self.reservation_bytes
     }
 
@@ -280,6 +293,7 @@ impl MemberState {
         for byte_count in [
             &mut self.usage_bytes,
             &mut self.cluster_usage_bytes,
+            &mut self.new_transfer_bytes,
             &mut self.reservation_bytes,
             &mut self.prepaid_bytes,
         ] {

@@ -143,12 +143,9 @@ fn payer_is_charged_for_the_resolution_and_the_payee_is_not() {
     served.retain(|it| it.count_resolutions() == 0);
     let banks = list_banks(&served);
     let counts = [1, 2, PAYEE].map(|bank| banks.iter().filter(|it| **it == bank).count());
-    let charged_count = 40 * 128 / fixture.request_bytes;
     assert!(counts[1].abs_diff(counts[2]) <= 1, "{counts:?}");
-    assert!(
-        (counts[0] + charged_count).abs_diff(counts[1]) <= 2,
-        "{counts:?}"
-    );
+    // The reservations count as 80 requests. As 40, they would leave each bank 50.
+    assert!(counts[0] < 20, "{counts:?}");
 }
 
 #[test]
