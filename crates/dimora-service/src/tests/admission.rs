@@ -173,7 +173,7 @@ fn connection_that_is_behind_gets_one_pending_request() {
 #[test]
 fn connection_is_behind_after_250_ms_of_backlog_in_several_turns_and_until_it_is_idle() {
     let Fixture { limits, now, .. } = Fixture::new();
-    let mut monitor = TurnMonitor::new(&limits);
+    let mut monitor = TurnMonitor::new(&limits, now);
     let states = [0, 2000, 2090, 2110].map(|time_ms| {
         monitor.handle_turn(now + Duration::from_millis(time_ms));
         monitor.is_behind()
@@ -182,6 +182,22 @@ fn connection_is_behind_after_250_ms_of_backlog_in_several_turns_and_until_it_is
     monitor.handle_idle();
     monitor.handle_turn(now + Duration::from_secs(9));
     assert!(!monitor.is_behind());
+}
+
+#[test]
+fn only_a_busy_connection_gives_way_and_only_for_1_s_after_a_long_round() {
+    let Fixture { limits, now, .. } = Fixture::new();
+    let mut monitors = [(); 2].map(|()| TurnMonitor::new(&limits, now));
+    let mut record_reads = |time_ms| {
+        let now = now + Duration::from_millis(time_ms);
+        [(0, 512), (1, 64 << 10)].map(|(index, bytes)| monitors[index].record_read(bytes, now))
+    };
+    assert_eq!(record_reads(0), [false, false]);
+    limits.record_thread_delay(Duration::from_millis(20));
+    assert_eq!(record_reads(10), [false, true]);
+    limits.record_thread_delay(Duration::ZERO);
+    assert_eq!(record_reads(1000), [false, true]);
+    assert_eq!(record_reads(1020), [false, false]);
 }
 
 #[test]

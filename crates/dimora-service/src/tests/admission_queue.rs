@@ -54,6 +54,17 @@ fn requests_in_other_lanes_lower_a_banks_share_by_at_most_f_plus_2_times() {
 }
 
 #[test]
+fn new_transfers_in_other_lanes_count_in_full_on_a_node_that_has_not_served_the_bank() {
+    let mut fixture = QueueFixture::new();
+    fixture.push_requests(2, 100);
+    let request = fixture.service.sign_transfers(1, 100);
+    let block = fixture.service.create_certified_block(&[&request]);
+    fixture.queue.handle_block(&FinishedBlock::Certified(block));
+    fixture.push_requests(1, 100);
+    assert_eq!(list_banks(&fixture.serve_requests(50)), [2; 50]);
+}
+
+#[test]
 fn bank_keeps_its_oldest_requests_as_far_as_two_periods_serve_them() {
     let mut fixture = QueueFixture::new();
     let digests = fixture.push_requests(1, 100);
