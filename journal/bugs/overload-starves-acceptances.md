@@ -1,11 +1,15 @@
-# An overload admits reservations and refuses their acceptances
+# An overload admitted reservations and refused their acceptances
 
-**Found by** a model that overloaded 4 real nodes with two-phase transfers from 100 payers to one payee.
+**Found by** a model that tested heavy and skewed traffic on real processes. With 100 payers and one payee at twice the capacity, 117 to 212 payments/s completed, against 3,500 with even payees.
+Through gateways, over 7,000 of 12,000 instant payments expired although their payee had accepted each at once.
 
-**Symptom.** Completed payments fell from 3,500/s to between 117 and 212/s, and instant payments expired although the payee accepted each at once. With many payees the rate held.
+**Cause.** The fair queue charged each reservation to one of many payers, and every decision to the one payee. In the payee's client the decisions stood behind its own payments, and failed with them.
+A gateway's batched decisions also counted as eight operations each.
 
-**Cause.** The fair queue ranks a request by its submitter's recent bytes. Each reservation counts against one of many payers, and every acceptance against the one payee.
+**Fix.** A reservation charges its payer for the decision, which then goes ahead. Decisions have their own queue in the node and their own send window in the client, and count as one operation.
+`../prepaid-resolutions.md` has the design, the figures of each step and what failed.
 
-**Open.** No fix was attempted. The suggestion is to let a payee's decisions go first, up to the number of its open reservations.
+**Cost.** A payer of two-phase transfers gets about half as many through an overload. A bank's decisions and its other requests can overtake each other. A decision waits in the client for 2 s before it fails as
+`overloaded`, instead of 250 ms.
 
-**Test.** `overload_completes_as_many_two_phase_transfers_for_one_payee_as_for_many` is expected to fail. At twice the capacity the simulator completes 111 transfers/s with one payee, and 1,452 with 60.
+**Tests.** `real_clients::acceptances` in `dimora-sim`, `tests::prepaid_resolutions` in `dimora-service`, and `scenarios/overload/one-payee.toml`.
