@@ -38,12 +38,12 @@ Simulated, with 60 payers and a capacity of 3,000 requests/s. Cells are acceptan
 
 | | one payee | which also offers 1,000 payments/s | the same on 13 nodes |
 |---|---|---|---|
-| the node's credit | 1,563; 0 | 262; 11,661 | not comparable |
+| the node's credit | 1,563; 0 | 262; 11,661 | not run |
 | and the second window | 1,565; 0 | 1,561; 0 | 1,342; 1,679 |
 | and small windows on further nodes | | | 1,414; 32 |
 | and 2 s before a decision fails | | | 0 unaccepted |
 
-With windows of the usual initial size, each further node got the whole backlog and refused most of it. The payee then reached one more node per 250 ms, sent 21,000 copies, and a decision took up to 4.4 s, against 1.9.
+With windows of the usual initial size, each further node got the whole backlog and refused most of it. The payee then reached one more node per 250 ms, sent 21,000 decisions again after refusals, and a decision took up to 4.4 s, against 1.9.
 
 Real processes: 4 nodes, 100 payers, one transfer per request, one run each on a shared host. Cells are completed payments per second.
 

@@ -28,7 +28,7 @@ pub struct ClientConfig {
     pub unavailable_timeout: Option<Duration>,
     /// The time after which a request fails with [`ClientError::Overloaded`](crate::ClientError) if f+2
     /// nodes refuse the bank and none has room for it. A retry of the same signed request waits three
-    /// times as long. `None` keeps it until `timeout`.
+    /// times as long, and a resolution eight times. `None` keeps it until `timeout`.
     pub overload_timeout: Option<Duration>,
     /// The time by which an unanswered request goes to a second node. It goes to f+1 by twice this
     /// time, and up to 40% earlier if recent requests were fast.
