@@ -9,7 +9,7 @@ Microseconds per signature by the size of the round, with 2,400 Zipf signers, on
 |---|---|---|---|---|---|---|---|
 | 25.6 | 10.1 | 8.8 | 7.0 | 6.6 | 6.2 | 6.0 | 5.8 |
 
-**Decision.**
+**Decision.** `capacity-cost.md` has since lengthened the rounds of a busy thread.
 
 - One thread takes all that waits, at most every 3 ms, as before. So nothing changes below 256 signatures per round, and rounds grow with the load by themselves.
 - A further thread starts at 1,024 waiting signatures. Twice that would gain 3%, and double the time of a round, which a transfer passes twice.

@@ -6,7 +6,7 @@
 //!
 //! A signature costs less in a larger round. So one thread takes all jobs for as long as it keeps up,
 //! its rounds grow with the load, and further threads join only for a backlog. A thread that would be
-//! over half busy lengthens the interval between its rounds (journal/verification-rounds.md).
+//! over half busy lengthens the interval between its rounds (journal/capacity-cost.md).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
