@@ -18,16 +18,20 @@ None but the last was built.
 Each executed reservation adds 128 bytes to its payer's usage, and gives its payee two credits on every node. A resolution with credit goes ahead, and does not count towards the payee's own share.
 Such resolutions get at most three quarters of a lane while others wait, and the smallest banks come first in the rest.
 
-Every node grants the credit, so a payee could spend it on all of them with copies. A resolution therefore takes f+2 credits, and gets f+1 back when it ends a reservation in this node's lane. A debt for each ineffective
-resolution would be tighter, but a hostile lane can order a correct payee's requests first, and so make all of them ineffective. With the deposit, such a payee still has enough on three nodes.
+Every node grants the credit, so a payee could spend it on all of them with copies. A resolution therefore takes one credit per node, and gets all but one back when it ends a reservation in this node's lane. A debt for each ineffective
+resolution would be tighter, but a hostile lane can order a correct payee's requests first, and so make all of them ineffective. With the deposit, such a payee still has enough on the correct nodes.
 
 | a hostile bank | gets, by calculation |
 |---|---|
 | sends resolutions without reservations | its one share, for both of its queues together |
 | pays itself or an accomplice | half as many reservations, and their decisions |
-| also sends every decision to all of 13 nodes | 2.7 shares of requests, of which one moves money. Reads on all nodes get 2.2 |
+| also sends copies or invented decisions to all nodes | two per reservation, where its payer was charged for one. So the payer's share buys 1.5 shares of requests, and moves no more money |
+| accepts reservations that it has saved for longer | its one share, since the executed acceptances of all lanes count |
 | saves credit on an idle ledger | what it has reserved in the last 2 s, once |
 | floods a payee with reservations | its share. The payee's own payments keep theirs |
+
+In the simulator, a payer and an accomplice that floods the nodes with invented decisions get 1.2 shares each on 4 nodes, and 1.3 on 13. A deposit of f+2 credits let them spend what the first second of an overload
+had earned on all nodes, for 4.7 shares in the next seconds. With one credit per node that is 2.9, while the payer gets almost nothing.
 
 ## The client
 

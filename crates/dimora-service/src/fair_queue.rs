@@ -39,7 +39,7 @@ struct MemberState {
     /// The same for its executed requests of all lanes, each of which counts as `last_request_bytes`.
     cluster_usage_bytes: usize,
     last_request_bytes: usize,
-    /// Its executed transfers of all lanes that have moved or reserved money, which no copy of a request does.
+    /// Its executed transfers and acceptances of all lanes that are not prepaid and have moved or reserved money, which no copy of a request does.
     new_transfer_bytes: usize,
     /// The charge for the resolutions of its executed reservations.
     reservation_bytes: usize,
@@ -62,6 +62,7 @@ pub struct FairQueue {
     credits: ResolutionCredits,
     turn_count: u64,
     own_lane: Option<NodeId>,
+    node_count: usize,
     /// The number of nodes that a busy member uses.
     max_node_count: usize,
     byte_count: usize,
@@ -112,7 +113,8 @@ impl FairQueue {
     pub fn record_status(&mut self, status: &ReplicaStatus) {
         self.own_lane = Some(status.node);
         self.max_node_count = status.quorum as usize / 2 + 2;
-        self.credits.set_node_count(self.max_node_count);
+        self.node_count = status.nodes.len();
+        self.credits.set_node_count(self.node_count);
     }
 
     pub fn record_block(&mut self, block: &ExecutedBlock) {
@@ -128,24 +130,25 @@ impl FairQueue {
         let is_queueing = !self.is_empty();
         let mut resolving_indexes = block.resolving_indexes.iter().peekable();
         for (index, outcome) in (0..).zip(&block.outcomes) {
-            let mut has_resolved = false;
+            let mut prepaid_count = 0;
             while resolving_indexes.next_if_eq(&&index).is_some() {
-                has_resolved = true;
-                if self.own_lane == Some(outcome.lane) {
-                    self.credits.refund_resolution(outcome.submitter);
-                }
+                let is_in_own_lane = self.own_lane == Some(outcome.lane);
+                let is_covered =
+                    (self.credits).record_resolution(outcome.submitter, is_in_own_lane);
+                prepaid_count += usize::from(is_covered);
             }
             let member = match self.members.entry(outcome.submitter) {
-                _ if has_resolved => continue,
                 Entry::Vacant(_) if !is_queueing => continue,
                 entry => entry.or_default(),
             };
-            member.cluster_usage_bytes += member.last_request_bytes;
-            if let Some(results) = outcome.outcome.get_results() {
-                let is_new = |it: &&TransferResult| it.status.is_success() && !it.is_duplicate;
-                let new_count = results.iter().filter(is_new).count();
-                member.new_transfer_bytes += compute_window_bytes(0, new_count);
+            if prepaid_count == 0 {
+                member.cluster_usage_bytes += member.last_request_bytes;
             }
+            let results = outcome.outcome.get_results().unwrap_or_default();
+            let is_new = |it: &&TransferResult| it.status.is_success() && !it.is_duplicate;
+            let new_count = results.iter().filter(is_new).count();
+            member.new_transfer_bytes +=
+                compute_window_bytes(0, new_count.saturating_sub(prepaid_count));
         }
     }
 
@@ -177,7 +180,11 @@ impl FairQueue {
             self.overtaking_bytes += byte_count;
         } else {
             member.last_request_bytes = byte_count;
-            member.usage_bytes += byte_count;
+            // Resolutions overflow to all nodes, so their share on each is smaller.
+            member.usage_bytes += match submission.count_resolutions() {
+                0 => byte_count,
+                _ => byte_count.max(byte_count * self.node_count / self.max_node_count.max(1)),
+            };
             self.overtaking_bytes =
                 (self.overtaking_bytes).saturating_sub(PREPAID_WEIGHT * byte_count);
         }

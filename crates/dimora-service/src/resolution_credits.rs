@@ -2,8 +2,8 @@
 //!
 //! Only an executed reservation earns credit, so neither a bank nor a lane can create it otherwise. Every node
 //! grants it, and none can tell in advance whether a resolution is a copy or has no reservation. So a resolution
-//! takes f+2 credits, and gets all but one back if it ends a reservation through this node's lane. A payee whose
-//! resolutions hostile lanes all order first still has enough on three nodes.
+//! takes one credit per node, and gets all but one back if it ends a reservation through this node's lane. A payee
+//! whose resolutions hostile lanes all order first still has enough on the 2f+1 correct nodes.
 
 use dimora_types::{BankId, Submitter};
 use foldhash::HashMap;
@@ -19,6 +19,8 @@ struct Account {
     credit: f64,
     /// The resolutions that have taken credit and may get a refund.
     refundable_count: f64,
+    /// The credit that the executed resolutions of all lanes have left, without any deposit.
+    cluster_credit: f64,
 }
 
 #[derive(Default)]
@@ -29,7 +31,6 @@ pub struct ResolutionCredits {
 }
 
 impl ResolutionCredits {
-    /// `node_count` is the number of nodes that a busy member uses.
     pub fn set_node_count(&mut self, node_count: usize) {
         self.deposit = node_count as f64;
     }
@@ -37,6 +38,7 @@ impl ResolutionCredits {
     pub fn record_reservation(&mut self, payee: BankId) {
         let account = self.accounts.entry(Submitter::Bank(payee)).or_default();
         account.credit += CREDIT_PER_RESERVATION;
+        account.cluster_credit += CREDIT_PER_RESERVATION;
     }
 
     pub fn has_credit(&self, payee: Submitter, resolution_count: usize) -> bool {
@@ -49,20 +51,27 @@ impl ResolutionCredits {
         account.refundable_count += resolution_count as f64;
     }
 
-    /// A resolution in this node's lane has ended a reservation.
-    pub fn refund_resolution(&mut self, payee: Submitter) {
-        if let Some(account) = self.accounts.get_mut(&payee) {
+    /// A resolution has ended a reservation. Returns false if recent reservations do not cover it.
+    pub fn record_resolution(&mut self, payee: Submitter, is_in_own_lane: bool) -> bool {
+        let Some(account) = self.accounts.get_mut(&payee) else {
+            return false;
+        };
+        if is_in_own_lane {
             let refunded_count = account.refundable_count.min(1.0);
             account.refundable_count -= refunded_count;
             account.credit += (self.deposit - 1.0) * refunded_count;
         }
+        let is_covered = account.cluster_credit >= 1.0;
+        account.cluster_credit -= f64::from(is_covered);
+        is_covered
     }
 
     pub fn finish_period(&mut self) {
         self.accounts.retain(|_, account| {
             account.credit *= DECAY_FACTOR;
             account.refundable_count *= DECAY_FACTOR;
-            account.credit.abs() + account.refundable_count > 0.1
+            account.cluster_credit *= DECAY_FACTOR;
+            account.credit.abs() + account.refundable_count + account.cluster_credit > 0.1
         });
     }
 }

@@ -67,7 +67,7 @@ fn count_resolutions(submissions: &[Submission]) -> usize {
 #[test]
 fn prepaid_resolutions_take_three_quarters_and_overtake_their_banks_payments() {
     let mut fixture = QueueFixture::new();
-    let (_, acceptances) = fixture.reserve_transfers(30, 300);
+    let (_, acceptances) = fixture.reserve_transfers(30, 400);
     fixture.push_backlogs();
     fixture.push_requests(PAYEE, 60);
     fixture.push_all(&acceptances);
@@ -109,12 +109,12 @@ fn only_new_reservations_and_their_ends_in_the_own_lane_earn_credit() {
     });
     assert!(replayed_count <= 30, "{replayed_count}");
 
-    // Two credits per reservation, at f+2 = 3 per resolution, are 160 resolutions.
+    // Two credits per reservation, at 4 per resolution, are 120 resolutions.
     let copied_count = count_served(&|fixture, _| {
         fixture.service.status.node = NodeId(3);
         fixture.finish_period();
     });
-    assert!((150..=180).contains(&copied_count), "{copied_count}");
+    assert!((110..=140).contains(&copied_count), "{copied_count}");
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn resolutions_that_end_nothing_get_no_refund() {
     let (_, acceptances) = fixture.reserve_transfers(30, 90);
     let repeats = vec![acceptances[0].clone(); 300];
     let served_count = count_served_resolutions(&mut fixture, &repeats);
-    assert!((60..=80).contains(&served_count), "{served_count}");
+    assert!((45..=65).contains(&served_count), "{served_count}");
 }
 
 #[test]
@@ -160,4 +160,15 @@ fn barrier_with_the_flag_waits_for_the_resolutions_only() {
     assert_eq!(fixture.returned_offsets, [RESOLUTION_BARRIER_FLAG]);
     fixture.serve_requests(10);
     assert_eq!(fixture.returned_offsets, [RESOLUTION_BARRIER_FLAG, 1]);
+}
+
+#[test]
+fn acceptances_of_old_reservations_count_in_all_lanes() {
+    let mut fixture = QueueFixture::new();
+    let (_, acceptances) = fixture.reserve_transfers(30, 100);
+    (0..150).for_each(|_| _ = fixture.finish_period());
+    fixture.push_requests(1, 100);
+    fixture.execute_requests(&Vec::from_iter(&acceptances[..80]));
+    fixture.push_all(&acceptances[80..]);
+    assert_eq!(list_banks(&fixture.serve_requests(40)), [1; 40]);
 }

@@ -1,11 +1,13 @@
 //! An overload of two-phase transfers, whose payees accept each reservation as soon as it is ordered.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use dimora_sim::{Load, RealBanks, Simulation, Violation};
 use dimora_types::{
-    Amount, BankId, Currency, Decision, Operation, Resolution, Submitter, Transfer, TransferKey,
+    Amount, BankId, Currency, Decision, Operation, Resolution, Submitter, Timestamp, Transfer,
+    TransferKey,
 };
 
 use super::fixture::*;
@@ -22,7 +24,6 @@ const RESERVATIONS_PER_S: u32 = CAPACITY_PER_S;
 
 #[derive(Clone, Copy, Debug)]
 struct Scenario {
-    seed: u64,
     node_count: usize,
     bottleneck: Bottleneck,
     payee_count: u32,
@@ -33,7 +34,6 @@ struct Scenario {
 }
 
 const ONE_PAYEE: Scenario = Scenario {
-    seed: 1,
     node_count: 4,
     bottleneck: Bottleneck::Signatures,
     payee_count: 1,
@@ -93,24 +93,28 @@ impl Payees {
     }
 }
 
-fn submit_reservation(simulation: &mut Simulation, index: u32, payee_count: u32) {
-    let payee = BankId(FIRST_PAYEE + index % payee_count);
-    let (id, now) = (u128::from(index + 1).into(), simulation.wall_time());
-    let transfer = Transfer {
+fn build_reservation(index: u32, payee: BankId, now: Timestamp) -> Operation {
+    let id = u128::from(index + 1).into();
+    Operation::Transfers(vec![Transfer {
         is_two_phase: true,
         ..Transfer::new(id, payee, Amount(1), Currency::EUR, now)
-    };
-    let payer = BankId(1 + index % PAYER_COUNT);
-    simulation.submit_operation(payer, &Operation::Transfers(vec![transfer]));
+    }])
 }
 
-fn run_scenario(scenario: Scenario) -> Result<Measurement, Violation> {
-    let mut config = build_sized_config(scenario.seed, scenario.node_count, scenario.bottleneck);
+fn start_banks_without_retries(
+    node_count: usize,
+    bottleneck: Bottleneck,
+) -> Result<Simulation, Violation> {
+    let mut config = build_sized_config(1, node_count, bottleneck);
     config.real_banks = config.real_banks.map(|banks| RealBanks {
         retry_delay: None,
         ..banks
     });
-    let mut simulation = start_banks(config)?;
+    start_banks(config)
+}
+
+fn run_scenario(scenario: Scenario) -> Result<Measurement, Violation> {
+    let mut simulation = start_banks_without_retries(scenario.node_count, scenario.bottleneck)?;
     if scenario.payee_transfers_per_s > 0 {
         simulation.start_load(Load {
             payers: Some(FIRST_PAYEE..=FIRST_PAYEE),
@@ -123,7 +127,9 @@ fn run_scenario(scenario: Scenario) -> Result<Measurement, Violation> {
     for step in 0..(DURATION_S + 4) * STEPS_PER_S {
         if step < DURATION_S * STEPS_PER_S {
             for index in step * reservations_per_step..(step + 1) * reservations_per_step {
-                submit_reservation(&mut simulation, index, scenario.payee_count);
+                let payee = BankId(FIRST_PAYEE + index % scenario.payee_count);
+                let reservation = build_reservation(index, payee, simulation.wall_time());
+                simulation.submit_operation(BankId(1 + index % PAYER_COUNT), &reservation);
             }
         }
         simulation.run_for(from_s(1) / STEPS_PER_S)?;
@@ -199,4 +205,52 @@ fn acceptances_of_one_payee_overflow_to_all_of_13_nodes() -> TestResult {
         payee_transfers_per_s: CAPACITY_PER_S / 3,
         ..ONE_PAYEE
     })
+}
+
+/// Returns the ordered requests of two hostile banks, as a multiple of those of two correct ones beyond their share.
+/// One reserves for the other, which floods the nodes with resolutions that end nothing.
+fn measure_hostile_share(node_count: usize) -> Result<f64, Violation> {
+    let (payer, payee) = (BankId(FIRST_PAYEE + 1), BankId(FIRST_PAYEE));
+    let mut simulation = start_banks_without_retries(node_count, Bottleneck::Execution)?;
+    simulation.start_load(Load {
+        payers: Some(1..=PAYER_COUNT),
+        ..Load::new((2 * CAPACITY_PER_S).into())
+    });
+    // The first second of an overload admits more than their shares from all banks.
+    simulation.run_for(from_s(2))?;
+    let mut first_block_index = 0;
+    for step in 0..DURATION_S * STEPS_PER_S {
+        if step == (DURATION_S - MEASURED_DURATION_S) * STEPS_PER_S {
+            first_block_index = simulation.history().blocks().count();
+        }
+        for index in 5 * step..5 * (step + 1) {
+            let created_at = simulation.wall_time();
+            let reservation = build_reservation(index, payee, created_at);
+            simulation.submit_operation(payer, &reservation);
+            let id = u128::from(u32::MAX - index).into();
+            let resolution = Resolution {
+                key: TransferKey { payer, id },
+                decision: Decision::Accept,
+                created_at,
+            };
+            simulation.submit_operation(payee, &Operation::Resolve(vec![resolution]));
+        }
+        simulation.run_for(from_s(1) / STEPS_PER_S)?;
+    }
+    let count_requests = |banks: RangeInclusive<u32>| {
+        let blocks = simulation.history().blocks().skip(first_block_index);
+        let senders =
+            (blocks.flat_map(|it| it.requests())).filter_map(|it| it.submitter().as_bank());
+        senders.filter(|bank| banks.contains(&bank.0)).count() as f64 / banks.clone().count() as f64
+    };
+    Ok(count_requests(payee.0..=payer.0) / count_requests(1..=PAYER_COUNT))
+}
+
+#[test]
+fn accomplices_gain_little_share_by_reservations_and_resolutions() -> TestResult {
+    for node_count in [4, 13] {
+        let share = measure_hostile_share(node_count)?;
+        assert!(share < 1.5, "{share:.1} shares on {node_count} nodes");
+    }
+    Ok(())
 }
