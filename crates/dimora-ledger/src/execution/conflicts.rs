@@ -3,14 +3,17 @@
 //! Every repeat of such a record is a conflict, so it needs no fingerprint. From rule version 5 on, that
 //! field of a pending conflict holds the guard's key (16 bytes), and the ledger time in seconds at which
 //! the guard was last seen pending (4). An earlier record has a hash there, which names no guard.
+//!
+//! Any transfer can write a void guard again. So the rejection that has made a guard void is kept in a
+//! release record, under a key of its own, for as long as a conflict may follow that guard.
 
 use dimora_types::{
-    ConflictReason, Fingerprint, FirstStatus, Guard, GuardMode, Height, RejectReason, Timestamp,
-    TransferKey, TransferRecord, TransferStatus,
+    BankId, ConflictReason, Fingerprint, FirstStatus, Guard, GuardMode, Height, RejectReason,
+    Timestamp, TransferKey, TransferRecord, TransferStatus,
 };
 
 use super::Execution;
-use crate::store::{LedgerStore, derive_guard_key};
+use crate::store::{LedgerStore, build_internal_record, derive_guard_key, derive_internal_key};
 
 const PENDING_CONFLICT: TransferStatus =
     TransferStatus::CheckConflict(ConflictReason::SimilarId, FirstStatus::Pending);
@@ -37,7 +40,32 @@ fn decode_guard_link(fingerprint: &Fingerprint) -> Option<([u8; 16], Timestamp)>
     Some((*guard_key, Timestamp(u64::from(seconds) * 1000)))
 }
 
+fn derive_release_key(payer: BankId, guard: &Guard) -> TransferKey {
+    derive_internal_key("dimora/guard-release/1", &(payer, guard.key))
+}
+
 impl<S: LedgerStore> Execution<'_, S> {
+    /// `rejection` has ended the last reservation that held `guard`, which is now void.
+    pub(super) fn record_release(
+        &mut self,
+        payer: BankId,
+        guard: &Guard,
+        rejection: &TransferRecord,
+    ) -> Result<(), S::Error> {
+        if self.ledger.rules().updates_pending_conflicts {
+            let key = derive_release_key(payer, guard);
+            let stored_until = self.read_record(&key)?.map(|it| it.retain_until);
+            let release = TransferRecord {
+                status: rejection.status,
+                retain_until: (self.add_id_window(self.ledger.time()))
+                    .max(stored_until.unwrap_or_default()),
+                ..build_internal_record(guard.value, rejection.height)
+            };
+            self.put_record(key, release);
+        }
+        Ok(())
+    }
+
     /// Returns `record` with the status of `conflict`.
     pub(super) fn build_conflict_record(
         &self,
@@ -89,11 +117,20 @@ impl<S: LedgerStore> Execution<'_, S> {
             value: [0; 8],
             mode: GuardMode::CheckOnly,
         };
-        let Some(stored) = self.read_record(&derive_guard_key(key.payer, &guard))? else {
-            return Ok(());
+        let stored = (self.read_record(&derive_guard_key(key.payer, &guard))?)
+            .filter(|it| it.status.as_outcome().is_some());
+        let release = self.get_retained_record(&derive_release_key(key.payer, &guard))?;
+        let stored = match (release.filter(|it| it.height >= record.height), stored) {
+            (None, None) => return Ok(()),
+            (None, Some(stored)) => stored,
+            (Some(release), None) => release,
+            (Some(release), Some(_)) if release.height > record.height => release,
+            // Heights do not show whether a release in the guard's own block preceded the conflict.
+            (Some(_), Some(stored)) if stored.status == TransferStatus::Pending => stored,
+            (Some(_), Some(_)) => return Ok(()),
         };
         let holder_counts = self.ledger.count_guard_holders(key.payer, &guard, &stored);
-        let status = match stored.status.first_status().unwrap_or(stored.status) {
+        let status = match stored.status {
             TransferStatus::Pending if holder_counts.reserved_count == 0 => {
                 TransferStatus::Rejected(RejectReason::Expired)
             }

@@ -24,8 +24,7 @@ use crate::ledger::Ledger;
 use crate::permanent::FOR_EVER;
 use crate::store::{LedgerStore, build_internal_record};
 
-/// The status of a guard that only reservations have written on success, once all are released. From
-/// rule version 5 on, it is a `Conflict` with the last one's rejection instead.
+/// The status of a guard that only reservations have written on success, once all are released.
 const VOID: TransferStatus = TransferStatus::Unknown(UnknownReason::NotFound);
 
 #[derive(Default)]
@@ -131,13 +130,11 @@ impl<S: LedgerStore> Execution<'_, S> {
                 };
                 if released.details.amount == Amount::ZERO {
                     released.height = record.height;
-                    released.status = match (guard.mode, record.status.as_outcome()) {
-                        (GuardMode::OnSuccess, Some(rejection))
-                            if self.ledger.rules().updates_pending_conflicts =>
-                        {
-                            TransferStatus::Conflict(rejection)
+                    released.status = match guard.mode {
+                        GuardMode::OnSuccess => {
+                            self.record_release(payer, guard, record)?;
+                            VOID
                         }
-                        (GuardMode::OnSuccess, _) => VOID,
                         _ => record.status,
                     };
                 }

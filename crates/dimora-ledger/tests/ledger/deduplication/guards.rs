@@ -196,6 +196,19 @@ fn a_pending_conflict_takes_the_outcome_of_its_guard_and_never_pays() {
 }
 
 #[test]
+fn a_pending_conflict_takes_no_outcome_from_a_later_writer_of_its_released_guard() {
+    let mut fixture = Fixture::new();
+    let [_, copy] = send_pending_conflict(&mut fixture, OnSuccess);
+    let rejection = fixture.build_resolution(build_key(1, 1), Decision::Reject);
+    fixture.execute_operation(2, rejection);
+    let later = build_guarded(&fixture, 3, 10, OnSuccess);
+    assert_eq!(fixture.send_transfer(1, &later).status, Settled);
+    fixture.restart();
+    let expected = build_similar(FirstStatus::Rejected(RejectReason::RejectedByPayee));
+    assert_eq!(fixture.send_transfer(1, &copy).status, expected);
+}
+
+#[test]
 fn a_conflict_that_outlasts_a_settled_guard_never_reads_as_rejected() {
     let mut fixture = Fixture::new();
     let [_, mut copy] = send_pending_conflict(&mut fixture, OnSuccess);

@@ -360,6 +360,9 @@ impl Model {
         let Some((guard_key, _)) = executed.pending_guard.filter(is_recent) else {
             return;
         };
+        if (self.checks).is_outcome_ambiguous((key.payer, guard_key), executed.height) {
+            return;
+        }
         let old = (executed.status, executed.height);
         if let Some(result) = self.checks.update_conflict(&key, guard_key, old) {
             (executed.status, executed.height) = (result.status, result.height);

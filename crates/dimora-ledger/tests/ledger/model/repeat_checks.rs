@@ -77,8 +77,10 @@ impl ModelChecks {
         old: (TransferStatus, Height),
     ) -> Option<TransferResult> {
         let guard_key = (key.payer, guard_key);
-        let writer =
-            (self.guards.get(&guard_key)).map_or_else(|| self.releases[&guard_key], |it| it.1);
+        let writer = match self.releases.get(&guard_key) {
+            Some(release) if release.height > old.1 => *release,
+            release => (self.guards.get(&guard_key)).map_or_else(|| *release.unwrap(), |it| it.1),
+        };
         let result = (writer.status != Pending).then(|| writer.build_conflict(SimilarId))?;
         if let Some(marker) = self.markers.get_mut(key)
             && (marker.status, marker.height) == old
@@ -86,6 +88,12 @@ impl ModelChecks {
             (marker.status, marker.height) = (result.status, result.height);
         }
         Some(result)
+    }
+
+    /// Returns true if the guard has an outcome, and was also released in the block `height`.
+    pub fn is_outcome_ambiguous(&self, guard_key: GuardKey, height: Height) -> bool {
+        (self.releases.get(&guard_key)).is_some_and(|it| it.height == height)
+            && (self.guards.get(&guard_key)).is_some_and(|it| it.1.status != Pending)
     }
 
     /// Returns the key of the first guard that is in conflict, and the result.
