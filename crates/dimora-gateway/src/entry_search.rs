@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 const MIN_PAGE_ENTRY_COUNT: usize = 256;
 const MAX_CONCURRENT_PAGE_COUNT: usize = 10;
 /// A search for recalls reads at most this many rounds of pages.
-const MAX_RECALL_ROUND_COUNT: u64 = 12;
+const MAX_NOTICE_PAGE_COUNT: u64 = 12 * MAX_CONCURRENT_PAGE_COUNT as u64;
 
 /// The transfers to find, by the block in which each has an entry.
 pub type EntryTargets = BTreeMap<Height, HashSet<TransferKey>>;
@@ -133,11 +133,14 @@ async fn find_first_unpruned_index(
     Ok(indexes.end)
 }
 
-pub struct RecallSearch {
-    /// The incoming notices about the payments.
-    pub entries: Vec<AccountEntry>,
-    /// The payments whose first entry the search has not reached, so that they may have further notices.
-    pub unreached_keys: HashSet<TransferKey>,
+/// Reads an account backwards, for its incoming notices.
+pub struct NoticeSearch {
+    statement: StatementReader,
+    page_index: u64,
+    has_ended: bool,
+    unread_count: u64,
+    /// The block of the oldest entry that has been read.
+    oldest_height: Option<Height>,
 }
 
 /// Returns the key of the payment that the incoming notice `entry` concerns.
@@ -148,42 +151,46 @@ pub fn get_recalled_key(entry: &AccountEntry) -> Option<TransferKey> {
     })
 }
 
-/// Reads the account backwards, up to the first entry of each of the incoming payments `keys`.
-pub async fn find_recalls(
-    statement: &StatementReader,
-    owner: BankId,
-    keys: HashSet<TransferKey>,
-) -> Result<RecallSearch, ClientError> {
-    let mut search = RecallSearch {
-        entries: Vec::new(),
-        unreached_keys: keys,
-    };
-    let page_count = MAX_CONCURRENT_PAGE_COUNT as u64;
-    for round in 0..MAX_RECALL_ROUND_COUNT {
-        let indexes = round * page_count..(round + 1) * page_count;
-        let pages = try_join_all(indexes.map(|index| read_page_from_end(statement, index))).await?;
-        let has_ended = pages.iter().any(Vec::is_empty);
-        let pages = pages.into_iter().take_while(|page| !page.is_empty());
-        let entries = pages.flat_map(|page| page.into_iter().rev());
-        for entry in entries.filter(|entry| entry.direction == Direction::Credit) {
-            let keys = &mut search.unreached_keys;
-            match (entry.kind, entry.extras.expires_at) {
-                (EntryKind::Notice, _)
-                    if get_recalled_key(&entry).is_some_and(|key| keys.contains(&key)) =>
-                {
-                    search.entries.push(entry);
-                }
-                (EntryKind::Reservation, _) | (EntryKind::Transfer, None) => {
-                    get_transfer_key(&entry, owner).map(|key| keys.remove(&key));
-                }
-                _ => {}
-            }
-        }
-        if has_ended || search.unreached_keys.is_empty() {
-            break;
+impl NoticeSearch {
+    pub fn new(statement: StatementReader) -> Self {
+        Self {
+            unread_count: statement.account().entry_count,
+            statement,
+            page_index: 0,
+            has_ended: false,
+            oldest_height: None,
         }
     }
-    Ok(search)
+
+    /// Returns the notices of the next older pages, or `None` at the end of the search. A recall is
+    /// usually recent, so the first call reads one page.
+    pub async fn read_notices(&mut self) -> Result<Option<Vec<AccountEntry>>, ClientError> {
+        if self.has_ended {
+            return Ok(None);
+        }
+        let page_count = (3 * self.page_index).clamp(1, MAX_CONCURRENT_PAGE_COUNT as u64);
+        let indexes = self.page_index..MAX_NOTICE_PAGE_COUNT.min(self.page_index + page_count);
+        self.page_index = indexes.end;
+        let read_page = |index| read_page_from_end(&self.statement, index);
+        let pages = try_join_all(indexes.map(read_page)).await?;
+        let has_empty_page = pages.iter().any(Vec::is_empty);
+        let mut notices = Vec::new();
+        for page in pages.into_iter().take_while(|page| !page.is_empty()) {
+            self.unread_count -= page.len() as u64;
+            self.oldest_height = Some(page[0].height);
+            notices.extend(page.into_iter().filter(|entry| {
+                (entry.kind, entry.direction) == (EntryKind::Notice, Direction::Credit)
+            }));
+        }
+        self.has_ended =
+            has_empty_page || self.unread_count == 0 || self.page_index == MAX_NOTICE_PAGE_COUNT;
+        Ok(Some(notices))
+    }
+
+    /// Returns true if every entry from the block `height` on has been read.
+    pub fn has_covered(&self, height: Height) -> bool {
+        self.unread_count == 0 || self.oldest_height.is_some_and(|it| it < height)
+    }
 }
 
 /// The last page has the `index` 0. A page that is pruned, or before the first entry, is empty.

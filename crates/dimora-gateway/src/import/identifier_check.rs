@@ -7,7 +7,8 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use dimora_client::{ClientError, StatementReader, Verified};
-use dimora_types::{AccountState, TransferKey};
+use dimora_types::{AccountEntry, AccountState, TransferKey};
+use futures::future::try_join_all;
 
 use super::error::Problem;
 use super::exception_check::CheckedException;
@@ -15,7 +16,7 @@ use super::stated_original::OriginalPayment;
 use super::transaction::{ExceptionAction, ExceptionKind};
 use crate::banks::BankResolver;
 use crate::entry_search::{
-    EntryTargets, find_entries, find_recalls, get_recalled_key, get_transfer_key,
+    EntryTargets, NoticeSearch, find_entries, get_recalled_key, get_transfer_key,
 };
 use crate::resolved_entry::resolve_entries;
 
@@ -40,9 +41,8 @@ pub(super) async fn check_identifiers(
         let mut unread = select_items(items, IdentifierState::Unread);
         unread.retain(|it| it.currency == Some(currency));
         check_entries(banks, &statement, &mut unread).await?;
-        let mut quoting = select_items(&mut unread, IdentifierState::NeedsRecall);
-        check_recalls(banks, &statement, &mut quoting).await?;
     }
+    check_recalls(banks, accounts, items).await?;
     for item in select_items(items, IdentifierState::Unread) {
         let moves_money = match item.exception.action {
             ExceptionAction::Send(_) => item.exception.kind == ExceptionKind::Return,
@@ -116,18 +116,54 @@ async fn check_entries(
     Ok(())
 }
 
+/// A recall can precede its payment, and is then booked in its sender's first currency, as is any recall
+/// without an amount from release 0.3.0. So the search covers every account, and goes beyond the payment.
 async fn check_recalls(
     banks: &BankResolver,
-    statement: &StatementReader,
+    accounts: &Verified<Vec<AccountState>>,
     items: &mut [&mut CheckedException],
 ) -> Result<(), ClientError> {
-    if items.is_empty() {
-        return Ok(());
+    let mut searches = Vec::new();
+    for account in &accounts.value {
+        let statement = StatementReader::new(banks.client(), accounts, account.currency)?;
+        searches.push(NoticeSearch::new(statement));
+    }
+    loop {
+        let mut quoting = select_items(items, IdentifierState::NeedsRecall);
+        if quoting.is_empty() {
+            return Ok(());
+        }
+        let rounds = try_join_all(searches.iter_mut().map(NoticeSearch::read_notices)).await?;
+        if rounds.iter().all(Option::is_none) {
+            break;
+        }
+        let notices = rounds.into_iter().flatten().flatten().collect();
+        compare_recalls(banks, notices, &mut quoting).await?;
     }
     let own_bank = banks.client().bank()?;
-    let keys = items.iter().map(|it| it.get_original_key(own_bank));
-    let search = find_recalls(statement, own_bank, keys.collect()).await?;
-    let pairs = resolve_entries(banks, search.entries, |resolved| {
+    for item in select_items(items, IdentifierState::NeedsRecall) {
+        let height = item.record.map_or(0, |it| it.height);
+        if searches.iter().all(|it| it.has_covered(height)) {
+            let id = item.get_original_key(own_bank).id;
+            let stated = &item.exception.stated;
+            item.problem = stated.check_identifiers(id, &Default::default()).err();
+        } else {
+            item.identifier_state = IdentifierState::Unread;
+        }
+    }
+    Ok(())
+}
+
+/// An item keeps its state unless one of `notices` states its identifiers, or may do so and is unreadable.
+async fn compare_recalls(
+    banks: &BankResolver,
+    mut notices: Vec<AccountEntry>,
+    items: &mut [&mut CheckedException],
+) -> Result<(), ClientError> {
+    let own_bank = banks.client().bank()?;
+    let keys: HashSet<_> = (items.iter().map(|it| it.get_original_key(own_bank))).collect();
+    notices.retain(|it| get_recalled_key(it).is_some_and(|key| keys.contains(&key)));
+    let pairs = resolve_entries(banks, notices, |resolved| {
         let identifiers = resolved
             .details
             .map(|it| it.map(|it| it.list_original_identifiers()));
@@ -150,10 +186,8 @@ async fn check_recalls(
         let check = |identifiers| item.exception.stated.check_identifiers(key.id, identifiers);
         if recalls.iter().flatten().any(|it| check(it).is_ok()) {
             item.identifier_state = IdentifierState::Compared;
-        } else if search.unreached_keys.contains(&key) || recalls.contains(&None) {
+        } else if recalls.contains(&None) {
             item.identifier_state = IdentifierState::Unread;
-        } else {
-            item.problem = check(&Default::default()).err();
         }
     }
     Ok(())

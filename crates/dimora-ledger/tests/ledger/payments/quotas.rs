@@ -546,15 +546,38 @@ fn the_largest_reservations_fit_the_sizing_of_a_node() {
     );
 }
 
-#[test]
-fn no_new_transfer_of_a_request_overtakes_one_with_a_closed_time() {
-    let (mut fixture, bank) = (Fixture::new(), BankId(1));
+/// Returns a transfer of bank 1 whose creation time is closed.
+fn close_creation_time(fixture: &mut Fixture) -> Transfer {
+    let bank = BankId(1);
     (fixture.execute_action(AdminAction::SuspendBank { bank })).unwrap();
     let closed = fixture.build_transfer(RECORD_COUNT, 2, 1);
-    send_copies(&mut fixture, 1, 0..RECORD_COUNT, &closed);
+    send_copies(fixture, 1, 0..RECORD_COUNT, &closed);
     fixture.send_transfer(1, &closed);
     (fixture.execute_action(AdminAction::ResumeBank { bank })).unwrap();
     fixture.advance_time(SECOND);
+    closed
+}
+
+#[test]
+fn a_closed_time_defers_no_conflict_with_a_guard() {
+    let mut fixture = Fixture::new();
+    let closed = close_creation_time(&mut fixture);
+    let [first, copy] = [1, 2].map(|index| {
+        let mut transfer = fixture.build_transfer(RECORD_COUNT + index, 2, 1);
+        transfer.repeat_checks.guards[0] = Some(Guard::new("17.2", &index, GuardMode::OnSuccess));
+        transfer
+    });
+    let similar = CheckConflict(ConflictReason::SimilarId, FirstStatus::Settled);
+    assert_eq!(
+        extract_statuses(&fixture.send_transfers(1, &[first, closed, copy])),
+        [Settled, Unknown(RecordLimit), similar]
+    );
+}
+
+#[test]
+fn no_new_transfer_of_a_request_overtakes_one_with_a_closed_time() {
+    let mut fixture = Fixture::new();
+    let closed = close_creation_time(&mut fixture);
     let [first, mut linked, last] =
         [1, 2, 3].map(|it| fixture.build_transfer(RECORD_COUNT + it, 2, 1));
     linked.is_linked = true;

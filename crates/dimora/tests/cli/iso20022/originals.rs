@@ -132,6 +132,20 @@ fn answers_may_quote_the_recall_of_a_payment_without_identifiers() {
 }
 
 #[test]
+fn return_may_quote_a_recall_that_preceded_its_payment_in_another_currency() {
+    let fixture = Fixture::start_cluster(4);
+    execute_command(&fixture, "fund --bank bank-1 --amount 50+USD").expect_code(0);
+    let [payer, payee] = start_gateways(&fixture);
+    let original = format!("<OrgnlEndToEndId>INV-1</OrgnlEndToEndId>{}", format_uetr(1));
+    assert_eq!(payer.send_transaction(&build_recall(&original)), "ACTC");
+    let body = json!({"id": format_id(1), "payee": "bank-2", "amount": "10", "currency": "USD"});
+    payer.post_json("/v1/transfers", &body, 200);
+    let original = original + &build_agent("InstdAgt", PAYER);
+    let message = build_return("R1", &original, "10").replace("EUR", "USD");
+    assert_eq!(payee.send_transaction(&message), "ACSC");
+}
+
+#[test]
 fn original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned() {
     let fixture = start_cluster_with_pruning_nodes(2);
     let [payer, payee] = start_gateways(&fixture);
