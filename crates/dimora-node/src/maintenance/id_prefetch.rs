@@ -88,7 +88,10 @@ impl IdPrefetcher<'_> {
         for (log, keys) in IdLogKind::ALL.into_iter().zip(lists) {
             let keys: &[TransferKey] = keys.get(job.done_count..).unwrap_or_default();
             let turn_keys = &keys[..keys.len().min(TURN_KEY_COUNT)];
-            self.context.preparer.prefetch_keys(log, turn_keys);
+            match entry_node == self.context.node {
+                true => self.context.preparer.prefetch_keys(log, turn_keys),
+                false => self.context.preparer.prefetch_peer_keys(log, turn_keys),
+            }
         }
         job.done_count += TURN_KEY_COUNT;
         let digest = job.keys.request_digest;

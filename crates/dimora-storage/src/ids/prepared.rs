@@ -68,6 +68,10 @@ pub(crate) struct ProbedKeys {
 
 impl IdProber {
     pub fn probe_keys(&self, keys: &[TransferKey]) -> Result<ProbedKeys> {
+        self.probe_and_measure(keys, &self.state.read_cost)
+    }
+
+    fn probe_and_measure(&self, keys: &[TransferKey], read_cost: &ReadCost) -> Result<ProbedKeys> {
         let probes = keys.iter().map(|key| Probe {
             key: IndexKey::compute(&self.view.hasher, key),
             result: ProbeResult::Absent,
@@ -80,14 +84,18 @@ impl IdProber {
         };
         let (indexes, cover) = probed.copy_prefetched_results(keys, &self.state.prefetched.read());
         let other_indexes = (0..keys.len()).filter(|index| indexes.binary_search(index).is_err());
-        self.search_runs(keys, other_indexes, None, &mut probed)?;
-        self.search_runs(keys, indexes.into_iter(), cover, &mut probed)?;
+        self.search_runs(keys, other_indexes, None, read_cost, &mut probed)?;
+        self.search_runs(keys, indexes.into_iter(), cover, read_cost, &mut probed)?;
         Ok(probed)
     }
 
     /// Does the reads for `keys` now, so that a later [`Self::probe_keys`] searches only newer runs for them.
-    pub fn prefetch_keys(&self, keys: &[TransferKey]) -> Result<()> {
-        let probed = self.probe_keys(keys)?;
+    /// A peer chooses its keys freely, so their reads do not enter the time by which banks are charged.
+    pub fn prefetch_keys(&self, keys: &[TransferKey], is_from_peer: bool) -> Result<()> {
+        let probed = match is_from_peer {
+            true => self.probe_and_measure(keys, &ReadCost::default())?,
+            false => self.probe_keys(keys)?,
+        };
         let mut prefetched = self.state.prefetched.write();
         for (key, probe) in keys.iter().zip(&probed.probes) {
             let record = match probe.result {
@@ -115,7 +123,13 @@ impl IdProber {
         let Some(mut probed) = probed.filter(|it| Arc::ptr_eq(&it.origin, &self.state)) else {
             return self.probe_keys(keys);
         };
-        self.search_runs(keys, 0..keys.len(), probed.cover, &mut probed)?;
+        self.search_runs(
+            keys,
+            0..keys.len(),
+            probed.cover,
+            &self.state.read_cost,
+            &mut probed,
+        )?;
         probed.cover = probed.cover.max(self.view.cover);
         Ok(probed)
     }
@@ -126,6 +140,7 @@ impl IdProber {
         keys: &[TransferKey],
         indexes: impl Iterator<Item = usize>,
         cover: Option<u64>,
+        read_cost: &ReadCost,
         probed: &mut ProbedKeys,
     ) -> Result<()> {
         if cover >= self.view.cover {
@@ -142,7 +157,7 @@ impl IdProber {
         probed.read_records(keys, search.read_candidates()?, &self.view.page_files)?;
         // A search of the newest runs alone would understate the time per old id.
         if cover.is_none() {
-            (self.state.read_cost).record_reads(search.count_old_keys(keys), started_at.elapsed());
+            read_cost.record_reads(search.count_old_keys(keys), started_at.elapsed());
         }
         Ok(())
     }

@@ -76,7 +76,13 @@ impl BlockPreparer {
     /// Reads the records of `keys` now, and keeps them for [`Self::prepare_block`], which meets any error again.
     pub fn prefetch_keys(&self, log: IdLogKind, keys: &[TransferKey]) {
         let prober = self.0.lock().get(log).clone();
-        drop(prober.prefetch_keys(keys));
+        drop(prober.prefetch_keys(keys, false));
+    }
+
+    /// Like [`Self::prefetch_keys`], without an effect on [`Self::estimate_read_time_us`].
+    pub fn prefetch_peer_keys(&self, log: IdLogKind, keys: &[TransferKey]) {
+        let prober = self.0.lock().get(log).clone();
+        drop(prober.prefetch_keys(keys, true));
     }
 
     /// Drops the records that were prefetched before the previous call.

@@ -252,6 +252,24 @@ fn admission_estimates_the_old_ids_of_resolutions_returns_and_queries() {
 }
 
 #[test]
+fn prefetch_for_a_peer_does_not_change_what_banks_are_charged() {
+    let fixture = Fixture::create(20_000);
+    let store = &mut fixture.open_store().unwrap();
+    (fixture.send_ids(store, 1, &build_ids(START_MS..START_MS + 1))).unwrap();
+    let ids = fixture.list_preloaded_ids(1, 3000);
+    let block = fixture.build_block(store, 1, &ids[..1]);
+    let preparer = store.executor.get_preparer();
+    let estimate_time_us = || preparer.estimate_read_time_us(block.requests().next().unwrap());
+    let initial_time_us = estimate_time_us();
+    let payer = BankId(1);
+    let keys = Vec::from_iter(ids.into_iter().map(|id| TransferKey { payer, id }));
+    preparer.prefetch_peer_keys(IdLogKind::Window, &keys[..500]);
+    assert_eq!(estimate_time_us(), initial_time_us);
+    preparer.prefetch_keys(IdLogKind::Window, &keys[500..]);
+    assert_ne!(estimate_time_us(), initial_time_us);
+}
+
+#[test]
 fn prefetched_ids_need_no_read_in_their_block_until_they_expire() {
     let fixture = Fixture::create(20_000);
     let store = &mut fixture.open_store().unwrap();
