@@ -28,7 +28,7 @@ pub struct StoreOptions {
     /// take 13 bytes of memory each, and a restart reads them from the id log.
     pub id_memtable_record_count: u64,
     /// Memory for the filters of an id index's recent runs, at 2.7 bytes per id. Older ids move to shards,
-    /// whose filters take about 1 byte per id besides.
+    /// whose filters take 2.3 bytes per id besides, and about half of that beyond 268 million ids.
     pub id_filter_bytes: u64,
     /// A start verifies the newest index runs up to this size. Damage elsewhere is found on use.
     pub startup_verification_bytes: u64,

@@ -13,7 +13,11 @@ const BLOCK_SLOT_COUNT: usize = u64::BITS as usize;
 /// A lookup reads two adjacent blocks.
 pub(super) const MIN_BLOCK_COUNT: usize = 2;
 
-pub(super) const MAX_COLUMN_COUNT: usize = 8;
+/// The columns of a block that fill one cache line.
+pub(super) const LINE_COLUMN_COUNT: usize = 8;
+
+/// A lookup of an absent key nearly always reads only the first line of each block.
+pub(super) const MAX_COLUMN_COUNT: usize = 2 * LINE_COLUMN_COUNT;
 
 struct Equation {
     first_slot: usize,
@@ -60,7 +64,7 @@ pub(super) fn append_filter(hashes: &[u64], column_count: usize, words: &mut Vec
             // A slot without an equation must be random, or every key would pass.
             let row = rows[slot];
             let free_bits = u64::from(row == 0) * mix_bits(slot as u64);
-            for (column, solution) in solutions.iter_mut().enumerate() {
+            for (column, solution) in solutions[..column_count].iter_mut().enumerate() {
                 *solution <<= 1;
                 let parity = u64::from((*solution & row).count_ones());
                 *solution |= (parity ^ (free_bits >> column)) & 1;
@@ -112,10 +116,15 @@ impl<'a> RibbonLookup<'a> {
         }
     }
 
-    /// With all columns, a block is exactly one cache line.
+    /// Prefetches the first [`LINE_COLUMN_COUNT`] columns of both blocks.
     #[inline]
     pub fn prefetch_blocks(&self) {
-        prefetch_lines::<2, _>(self.words);
+        let column_count = self.words.len() / 2;
+        prefetch_lines::<1, _>(self.words);
+        prefetch_lines::<1, _>(&self.words[column_count..]);
+        if column_count < LINE_COLUMN_COUNT {
+            prefetch_lines::<1, _>(&self.words[self.words.len() - 1..]);
+        }
     }
 
     #[inline]
@@ -126,12 +135,12 @@ impl<'a> RibbonLookup<'a> {
             let [low, high] = [*low, *high].map(u64::from_le_bytes);
             ((low & mask as u64) ^ (high & (mask >> 64) as u64)).count_ones() & 1 == 0
         };
-        // Few absent keys pass the first half of the columns, so that branch is predictable.
+        // Few absent keys pass the first four columns, so that branch is predictable.
         let test_columns = |(low, high): (&[[u8; 8]], &[[u8; 8]])| {
             let columns = low.iter().zip(high).map(has_even_parity);
             columns.fold(true, |is_match, is_even| is_match & is_even)
         };
-        let half_count = MAX_COLUMN_COUNT / 2;
+        let half_count = LINE_COLUMN_COUNT / 2;
         (low.chunks(half_count).zip(high.chunks(half_count))).all(test_columns)
     }
 }
@@ -154,12 +163,20 @@ mod tests {
     fn every_key_passes_at_every_size_and_with_duplicates() {
         for key_count in (0..200).chain([1000, 32_768]) {
             let hashes: Vec<_> = (0..key_count).chain(0..key_count / 3).collect();
-            for column_count in [1, 6, MAX_COLUMN_COUNT] {
+            for column_count in [1, 6, LINE_COLUMN_COUNT, MAX_COLUMN_COUNT] {
                 let words = build_filter(&hashes, column_count);
                 let is_passed = |hash: &u64| may_contain(&words, column_count, *hash);
                 assert!(hashes.iter().all(is_passed), "{key_count} keys");
             }
         }
+    }
+
+    #[test]
+    fn all_columns_take_under_19_bits_per_key_and_pass_under_1_in_5000() {
+        let words = build_filter(&(0..32_768).collect::<Vec<_>>(), MAX_COLUMN_COUNT);
+        assert!(words.len() * 64 < 19 * 32_768);
+        let passed = (100_000..600_000).filter(|hash| may_contain(&words, MAX_COLUMN_COUNT, *hash));
+        assert!(passed.count() < 100);
     }
 
     #[test]

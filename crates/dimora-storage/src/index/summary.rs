@@ -4,13 +4,15 @@
 //! summary = column count | bucket offset... | partition offset... | filter word...   (all u64)
 //! ```
 //!
-//! It takes a third of the memory of the buckets' Bloom filters, and is one record, which a start
+//! It takes less memory than the buckets' Bloom filters, and is one record, which a start
 //! reads sequentially. Both lists of offsets end with the end of their last element.
 
 use std::ops::Range;
 
 use super::mapping::Mapping;
-use super::ribbon::{MAX_COLUMN_COUNT, MIN_BLOCK_COUNT, RibbonLookup, append_filter};
+use super::ribbon::{
+    LINE_COLUMN_COUNT, MAX_COLUMN_COUNT, MIN_BLOCK_COUNT, RibbonLookup, append_filter,
+};
 use super::run::{READ_BUCKET_COUNT, RunDescriptor};
 use crate::error::{IoContext, Result};
 use crate::record::{FILE_HEADER_BYTES, RECORD_HEADER_BYTES, RecordFile, RecordKind};
@@ -110,7 +112,11 @@ impl SummaryBuilder {
     pub fn new(total_entry_count: u64, data_offset: u64) -> Self {
         let column_count = (TARGET_FILTER_BITS / total_entry_count.max(1)) as usize;
         Self {
-            column_count: column_count.clamp(MIN_COLUMN_COUNT, MAX_COLUMN_COUNT),
+            // With 9 to 15 columns, most lookups would read a third cache line.
+            column_count: match column_count {
+                MAX_COLUMN_COUNT.. => MAX_COLUMN_COUNT,
+                _ => column_count.clamp(MIN_COLUMN_COUNT, LINE_COLUMN_COUNT),
+            },
             bucket_offsets: vec![data_offset],
             partition_offsets: vec![0],
             words: Vec::new(),
