@@ -248,7 +248,7 @@ The primary's statements count together for the most severe one (handover, then 
 
 Each block header holds a hash of the height, the ledger time and its jumps, the members and their former keys, the accounts with the day's turnover, the cut-off and the digest of each [close](../docs/reports.md#business-days), the pending transfers, the payers' quotas, the executed commands, the endorsements, the views that have evidence, the details keys, the log of the id window's records and guards, and the permanent log with its quotas. It also covers a running hash of each account's entries, so a copy of the history can be checked from any 64th entry on. It is recomputed from a snapshot, so a snapshot can be checked against a certified header. One of height 0 must equal the cluster file's opening state.
 
-A block hashes what it changed, in trees, so its cost grows only with the logarithm of the number of banks and of pending transfers. A block marks all reservations that have expired, and one that upgrades the rules may read every pending transfer. So does a checkpoint. With 1,048,576 pending, on a busy host, a snapshot held the executor for 0.08 to 0.32 s.
+A block hashes what it changed, in trees, so its cost grows only with the logarithm of the number of banks and of pending transfers. A block reads all reservations that it marks as expired, and one that upgrades the rules may read every pending transfer. So does a checkpoint. With 1,048,576 pending, on a busy host, a snapshot held the executor for 0.08 to 0.32 s.
 
 ## Rule versions
 

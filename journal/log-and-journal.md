@@ -73,7 +73,7 @@ would catch a lying peer sooner, but needs the whole segment in memory.
 
 Each segment repeats the batches that were pending when it started. That is one exception to
 "written once", at most an eighth of a segment. In return no block points across files, so a restart
-reads one segment, and archiving, pruning and repair each handle one file.
+reads one segment, and archiving, pruning and repair each handle one file. The copy is [made in steps](large-commits.md).
 
 ## What the tests found
 
