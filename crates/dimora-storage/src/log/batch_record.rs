@@ -15,10 +15,10 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dimora_ledger::prefetch::{PREFETCH_DISTANCE, prefetch_request};
+use dimora_ledger::prefetch::{PREFETCH_DISTANCE, prefetch_request, prefetch_value};
 use dimora_types::varint::{read_varint, write_varint};
 use dimora_types::{
-    Batch, NodeId, RequestList, RequestParts, Signature, SignedBatch, SignedRequest,
+    Batch, NodeId, PublicKey, RequestList, RequestParts, Signature, SignedBatch, SignedRequest,
     StoredTransfers, Submitter, Timestamp, Tip,
 };
 use foldhash::HashMap;
@@ -38,6 +38,8 @@ pub(crate) const OPTIONAL_BATCH_BYTES: u64 = 3 + 32 + 1 + 64;
 /// A hostile lane can use a new key in each request. Beyond this limit senders are not shared.
 const MAX_SHARED_SENDER_COUNT: usize = 1 << 16;
 
+const MAX_CACHED_SENDER_COUNT: usize = 1 << 13;
+
 #[derive(Clone, Copy)]
 pub(crate) enum BatchForm {
     Whole,
@@ -52,12 +54,19 @@ pub(crate) enum BatchForm {
 pub(crate) struct BatchEncoder {
     /// By the two halves of the public key, and the submitter.
     sender_offsets: HashMap<([u128; 2], Submitter), u64>,
+    /// A cache of `sender_offsets` by [`select_cache_slot`]. Unlike the map, it can be prefetched.
+    cached_senders: Vec<Option<(Submitter, PublicKey, u64)>>,
 }
 
 struct BatchRecord<'a> {
     batch: &'a SignedBatch,
     flags: u8,
     sender_offsets: Vec<u64>,
+}
+
+#[inline]
+fn select_cache_slot(request: &SignedRequest) -> usize {
+    (request.submitter().as_bank()).map_or(0, |bank| bank.0 as usize % MAX_CACHED_SENDER_COUNT)
 }
 
 impl BatchEncoder {
@@ -70,7 +79,11 @@ impl BatchEncoder {
     ) -> u64 {
         let mut later_requests = batch.requests().iter().skip(PREFETCH_DISTANCE);
         let sender_offsets = batch.requests().iter().map(|request| {
-            later_requests.next().inspect(|it| prefetch_request(it));
+            if let Some(later_request) = later_requests.next() {
+                prefetch_request(later_request);
+                let slot = self.cached_senders.get(select_cache_slot(later_request));
+                slot.inspect(|slot| prefetch_value(*slot));
+            }
             self.ensure_sender(commits, request)
         });
         let record = BatchRecord {
@@ -91,7 +104,27 @@ impl BatchEncoder {
         commits.add_record(RecordKind::Batch, &RawBytes(&payload))
     }
 
+    #[inline]
     fn ensure_sender(&mut self, commits: &mut CommitWriter, request: &SignedRequest) -> u64 {
+        let (submitter, public_key) = (request.submitter(), request.public_key());
+        let index = select_cache_slot(request);
+        if let Some(Some((cached_submitter, cached_key, offset))) = self.cached_senders.get(index)
+            && (*cached_submitter, *cached_key) == (submitter, public_key)
+        {
+            return *offset;
+        }
+        let offset = self.ensure_uncached_sender(commits, request);
+        (self.cached_senders).resize(self.cached_senders.len().max(index + 1), None);
+        self.cached_senders[index] = Some((submitter, public_key, offset));
+        offset
+    }
+
+    #[cold]
+    fn ensure_uncached_sender(
+        &mut self,
+        commits: &mut CommitWriter,
+        request: &SignedRequest,
+    ) -> u64 {
         let public_key = request.public_key();
         let halves =
             std::array::from_fn(|index| u128::from_ne_bytes(public_key.0.as_chunks().0[index]));

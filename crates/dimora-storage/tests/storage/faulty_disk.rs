@@ -34,6 +34,7 @@ struct DiskState {
     listing_count: usize,
     read_bytes: usize,
     prefetch_count: usize,
+    uncached_write_count: usize,
     /// Of files and of the directory.
     sync_count: usize,
     max_open_file_count: usize,
@@ -157,6 +158,10 @@ impl FaultyDisk {
 
     pub fn get_prefetch_count(&self) -> usize {
         self.state.lock().prefetch_count
+    }
+
+    pub fn get_uncached_write_count(&self) -> usize {
+        self.state.lock().uncached_write_count
     }
 
     pub fn get_sync_count(&self) -> usize {
@@ -321,6 +326,11 @@ impl DiskFile for FaultyFile {
         }
         state.cached_offsets.append(&mut dirty_offsets);
         Err(io::Error::from_raw_os_error(EIO))
+    }
+
+    fn write_uncached_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.lock().uncached_write_count += 1;
+        self.write_at(offset, bytes)
     }
 
     fn prefetch(&self, _: std::ops::Range<u64>) {

@@ -22,6 +22,16 @@ fn a_group_commit_lists_no_directory() {
     assert_eq!(disk.get_listing_count(), listing_count);
 }
 
+/// A wrapper of the disk that lacks the method falls back to the page cache without an error.
+#[test]
+fn a_group_commit_writes_the_log_past_the_page_cache() {
+    let (script, disk) = (Script::new(2), FaultyDisk::default());
+    let mut writer = open_store(&script, &disk).unwrap().writer;
+    let previous_count = disk.get_uncached_write_count();
+    writer.commit(&script.build_group(1)).unwrap();
+    assert_eq!(disk.get_uncached_write_count() - previous_count, 1);
+}
+
 /// Every vote waits for them, and a node stops voting if a commit takes much longer than the last one.
 #[test]
 fn a_group_commit_that_replaces_the_journal_takes_three_syncs() {
