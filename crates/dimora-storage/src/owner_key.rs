@@ -1,5 +1,6 @@
 //! Refuses a key that the directory's own ledger does not list, before a start has written anything.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use dimora_ledger::{EmptyStore, Ledger};
@@ -27,7 +28,7 @@ impl Owner {
     pub(crate) fn check_stored_key(
         &self,
         log: &LogReader,
-        mut ledger: Ledger,
+        ledger: &Ledger,
         cluster: &ClusterFile,
     ) -> Result<()> {
         if ledger.height() + 1 < log.get_first_height() {
@@ -41,10 +42,11 @@ impl Owner {
                 None => break,
             }
         }
+        let mut ledger = Cow::Borrowed(ledger);
         // Only execution shows whether a command succeeds, and no bank's request can change that.
         for height in ledger.height() + 1..=command_height {
             let block = select_operator_requests(log.read_block(height)?);
-            let result = ledger.execute_block(&mut EmptyStore, &block);
+            let result = ledger.to_mut().execute_block(&mut EmptyStore, &block);
             result.map_err(|_| StorageError::MissingBlock(height))?;
         }
         self.check_key(cluster, ledger.directory())

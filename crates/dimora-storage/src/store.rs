@@ -22,7 +22,7 @@ use crate::reader::{Reader, StoreSettings};
 use crate::recovery::recover;
 use crate::snapshot::{finish_installation, install_snapshot};
 use crate::staging::{Staging, open_committed};
-use crate::state::{StateSource, bound_history_loss, read_checked_ledger};
+use crate::state::{CheckedLedger, StateSource, bound_history_loss, read_checked_ledger};
 use crate::verify::VerifyError;
 use crate::writer::LogWriter;
 
@@ -47,7 +47,7 @@ impl Store {
         options.archive = options.archive.take().map(add_retries);
         let archive_disk = start_archive_threads(&mut options)?;
         let directory = DataDirectory::new(add_retries(disk), *cluster.cluster_id(), options.seed);
-        claim_directories(&directory, cluster, &options)?;
+        let checked_ledger = claim_directories(&directory, cluster, &options)?;
         if options.owner.is_some() {
             enter_era(&directory, cluster)?;
         }
@@ -66,6 +66,7 @@ impl Store {
         let headers = Arc::new(HeaderStore::open(directory.clone())?);
         let outcomes = OutcomeLog::open(directory.clone())?;
         let source = StateSource::open(directory, cluster, &options)?;
+        *source.checked_ledger.lock() = checked_ledger;
         let snapshot_height = install_snapshot(&log, &source)?;
         let mut executor = Executor::open(log.clone(), source)?;
         executor.headers = Some(headers.clone());
@@ -136,12 +137,13 @@ fn clean_directory(directory: &DataDirectory) -> Result<()> {
     directory.sync()
 }
 
-/// Checks that the directories are the owner's, restores a copy, and writes the owner's name.
+/// Checks that the directories are the owner's, restores a copy, and writes the owner's name. Returns the ledger of
+/// the checkpoint unless it was a copy's.
 fn claim_directories(
     directory: &DataDirectory,
     cluster: &ClusterFile,
     options: &StoreOptions,
-) -> Result<()> {
+) -> Result<Option<CheckedLedger>> {
     let owner = options.owner.as_ref();
     let archive = options
         .archive
@@ -153,11 +155,14 @@ fn claim_directories(
     let committed = open_committed(directory)?;
     check_journal_is_readable(&committed)?;
     let origin = inspect_directory(&committed, cluster, owner)?;
+    let mut checked_ledger = None;
     // The restore of a copy proves the state, and checks the key against that.
     if origin != Origin::Copy {
         let mut log = LogReader::open(committed.clone(), None)?;
         log.activate_last_segment()?;
-        let ledger = read_checked_ledger(&log, cluster)?;
+        let ledger = &checked_ledger
+            .insert(read_checked_ledger(&log, cluster)?)
+            .ledger;
         if let Some(owner) = owner {
             log.exclude_segments_before_archived()?;
             // The recovery will read the blocks in between from the archive.
@@ -190,7 +195,8 @@ fn claim_directories(
         tracing::info!(?report, "the copy is restored");
     }
     Staging::finish_interrupted(directory)?;
-    name_directories([directory].into_iter().chain(&archive), cluster, options)
+    name_directories([directory].into_iter().chain(&archive), cluster, options)?;
+    Ok(checked_ledger)
 }
 
 /// `directories` are the data directory and any archive. A key that `cluster` does not list signs

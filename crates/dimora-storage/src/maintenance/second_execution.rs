@@ -32,6 +32,7 @@ impl SecondExecution {
         directory.remove_all_files()?;
         let history = reader.state.history.create_replacement(&directory)?;
         let source = StateSource {
+            checked_ledger: Default::default(),
             shared: Arc::new(SharedState::new(history)),
             directory: directory.clone(),
             cluster: reader.settings.cluster.clone(),

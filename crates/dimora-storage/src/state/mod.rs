@@ -49,8 +49,8 @@ pub use preparer::{BlockPreparer, Preparation};
 pub(crate) use restore::StateSource;
 pub(crate) use shared::SharedState;
 pub(crate) use stored::{
-    StoredHistory, StoredState, read_checked_ledger, read_checkpoint, read_stored_ledger,
-    retry_read,
+    CheckedLedger, StoredHistory, StoredState, read_checked_ledger, read_checkpoint,
+    read_stored_ledger, retry_read,
 };
 
 use crate::directory::DataDirectory;
@@ -96,7 +96,11 @@ impl State {
             next_run_number: Arc::new(AtomicU64::new(checkpoint.next_run_number)),
             uses_threads: options.uses_threads,
         };
-        let ledger = Ledger::decode_own_snapshot(&source.cluster, &checkpoint.ledger)?;
+        let checked = source.checked_ledger.lock().take();
+        let ledger = match checked.and_then(|it| it.select_ledger(&checkpoint.ledger)) {
+            Some(ledger) => ledger,
+            None => Ledger::decode_own_snapshot(&source.cluster, &checkpoint.ledger)?,
+        };
         let ids = PerLog::open(&context, options, checkpoint.ids, &ledger)?;
         let shared = &source.shared;
         shared.checkpoint.set_height(ledger.height());

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dimora_types::{ClusterFile, IdLogKind};
+use parking_lot::Mutex;
 
 use super::history_recovery::open_shared_state;
 use super::migration::{migrate_version_1, read_checkpoint_or_copy};
-use super::{Checkpoint, SharedState, State};
+use super::{CheckedLedger, Checkpoint, SharedState, State};
 use crate::directory::DataDirectory;
 use crate::error::{Result, StorageError, catch_damage};
 use crate::ids::IdCheckpoint;
@@ -22,6 +23,8 @@ pub(crate) struct StateSource {
     pub cluster: ClusterFile,
     pub options: StoreOptions,
     pub shared: Arc<SharedState>,
+    /// The first state that is opened takes it.
+    pub checked_ledger: Mutex<Option<CheckedLedger>>,
 }
 
 impl StateSource {
@@ -37,6 +40,7 @@ impl StateSource {
             directory,
             cluster: cluster.clone(),
             options: options.clone(),
+            checked_ledger: Mutex::default(),
         })
     }
 

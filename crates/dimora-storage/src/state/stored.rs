@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dimora_ledger::Ledger;
-use dimora_types::{ClusterFile, IdLogKind};
+use dimora_types::{ClusterFile, Digest, IdLogKind, hash_value};
 
 use super::Checkpoint;
 use super::history_checkpoint::HistoryCheckpoint;
@@ -29,6 +29,25 @@ pub(crate) struct StoredState {
 pub(crate) struct StoredHistory {
     pub checkpoint: HistoryCheckpoint,
     pub runs: Arc<Vec<Run>>,
+}
+
+/// A start checks the checkpoint before it writes anything, and opens it afterwards. Decoding a million pending
+/// transfers takes over a second, so the second step takes this result of the first.
+pub(crate) struct CheckedLedger {
+    pub ledger: Ledger,
+    /// `None` for the genesis ledger of a directory without a checkpoint.
+    snapshot_digest: Option<Digest>,
+}
+
+impl CheckedLedger {
+    /// Returns the ledger if it was decoded from `snapshot`.
+    pub fn select_ledger(self, snapshot: &[u8]) -> Option<Ledger> {
+        (self.snapshot_digest? == hash_snapshot(snapshot)).then_some(self.ledger)
+    }
+}
+
+fn hash_snapshot(snapshot: &[u8]) -> Digest {
+    hash_value("dimora/checked-snapshot/1", snapshot)
 }
 
 /// A running node may replace a checkpoint and remove its files between two reads, so a failure is
@@ -65,9 +84,12 @@ pub(crate) fn read_stored_ledger(
 
 /// Returns the ledger of the checkpoint beside `log`, or else the genesis ledger. Fails if the log's block
 /// or certificate of that height contradicts it, which no crash and no damage can cause.
-pub(crate) fn read_checked_ledger(log: &LogReader, cluster: &ClusterFile) -> Result<Ledger> {
+pub(crate) fn read_checked_ledger(log: &LogReader, cluster: &ClusterFile) -> Result<CheckedLedger> {
     let Some(checkpoint) = tolerate_damage(read_checkpoint(&log.directory))?.flatten() else {
-        return Ok(Ledger::new(cluster));
+        return Ok(CheckedLedger {
+            ledger: Ledger::new(cluster),
+            snapshot_digest: None,
+        });
     };
     let ledger = Ledger::decode_own_snapshot(cluster, &checkpoint.ledger)?;
     let (height, tip) = (ledger.height(), checkpoint.last_proposal.map(|it| it.tip()));
@@ -80,7 +102,10 @@ pub(crate) fn read_checked_ledger(log: &LogReader, cluster: &ClusterFile) -> Res
     if is_other_chain || is_other_state {
         return Err(StorageError::ForeignCheckpoint(height));
     }
-    Ok(ledger)
+    Ok(CheckedLedger {
+        ledger,
+        snapshot_digest: Some(hash_snapshot(&checkpoint.ledger)),
+    })
 }
 
 impl StoredState {
