@@ -31,10 +31,24 @@ Rows marked * are from the storage benchmark, and the others from 4 nodes at 300
 | seal | the outcomes in rows of 64 bytes | 50 | 25 |
 | history | the same order of the entries | 140 | 68 |
 | commit | a sender's key inline in its table | 46 | 41 |
+| commit | a cache of the senders by bank, which can be prefetched* | 41 | 17 |
 
 No hash has changed. The 16 columns cost 1.1 bytes per id, up to 268 million ids.
 
-TOTALS
+## All together
+
+The storage benchmark on another, quiet host, with 9 million single transfers in blocks of 15,000, in three alternating runs beside a second benchmark. The host withheld time in the first two runs of the old build, so the third compares best.
+
+| ns per transfer | before | after |
+|---|---|---|
+| `prepare` | 280, 325, 279 | 278, 281, 246 |
+| `execute` | 639, 776, 592 | 526, 543, 506 |
+| `seal` | 593, 654, 564 | 534, 548, 508 |
+| indexes and history | 434, 381, 325 | 259, 280, 246 |
+| a group commit, p50 in ms | 6.1, 5.4, 4.6 | 3.5, 4.1, 4.0 |
+
+**That is 10 to 20%, not half**, and much less than the profiles of the shared host suggest. On 13 machines at 750,000/s, from second 15 to 22, `execute` took 0.51 µs, `seal` 0.48, `prepare` 0.33, `commit` 0.23, and the indexes and the history 0.44.
+From second 30 to 45 `prepare` took 0.53 and the indexes and the history 0.56. That run was before the 16 columns. So both serial stages miss their 0.4 µs, and the id index is what grows.
 
 ## What failed
 
@@ -73,4 +87,5 @@ The rest is reading each reservation's amount, payee and guards. Holding those i
 
 ## Restarts
 
-A replay now reads and seals large blocks on two other threads. With a million reservations a start still takes about 3 s, of which the replay is under 1: the snapshot is decoded and hashed twice, first to check the directory before any write.
+A replay now reads and seals large blocks on two other threads. A start decoded the checkpoint twice, first to check the directory before any write, and now once.
+With a million reservations it takes 3, 3 and 2 s, against 4, 4 and 4. It still grows with them. Their peak memory is unchanged, at 604 to 625 MiB in all; a run whose allocator returned free memory at once had 190 MiB less than one beside it.

@@ -34,4 +34,5 @@ On one host the same function took 3 ns per transfer in one run and 145 in the n
 Above about 25 MB/s, statements and a peer's catch-up now read the newest second of the log from the device too, as they did the rest. A smaller commit, or a file system without `O_DIRECT`, uses the cache as before.
 
 With 4 nodes on one host at 800,000 transfers/s in requests of 20, where new pages were cheap, it cost nothing that shows: a p50 of 210 and 186 ms against 206 and 214, in alternating runs.
-CLUSTER
+
+On 13 machines the next build held 750,000/s for 45 s with a p99 of 958 ms, in one run. It also had other changes.

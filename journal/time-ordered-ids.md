@@ -112,3 +112,16 @@ processors. These runs do not separate the two causes, fresh memory and other te
 
 **On a virtual disk the shipped scenario fails.** One run of `large/capacity-time-ordered`, cold and after its pause, saved 1,031,000/s of the 1,425,000 offered, with a p99 of 18.7 s and a lateness of 3.6 ms. Every transfer settled. The host withheld
 only 8 s, and `execute` was busy for about half of the load. The four nodes shared that disk, but its syncs were not recorded and no empty ledger ran beside it, so the cause is not established.
+
+## The control: it is the disk
+
+That scenario, shortened to a pause of 25 s and a load of 20 s, alternated with an empty ledger of the same build on one virtual disk. The generator was 3.4 to 6.0 ms late.
+
+| pair | empty, per s | 500 million ids, cold | ratio |
+|---|---|---|---|
+| 1 | 1,073,000 | 1,100,000 | 102% |
+| 2 | 1,048,000 | 1,111,000 | 106% |
+| 3 | 1,111,000 | 1,115,000 | 100% |
+
+In all six runs the four nodes carried the offered 1,425,000/s for 10 or 11 s, and wrote about 850 MB/s. After about 9 GB the disk took only about 450 MB/s, and was busy for 90 to 100% of the time, while `execute` used about a quarter of a core per node over the whole run.
+**The exhausted resource is the shared disk's sustained write rate, and the ids cost nothing that shows.** Every run, the empty ones too, had two violations, which were not printed; its rate and its p99 both miss the scenario's limits. The scenario needs a disk that sustains 850 MB/s, or one per node.
