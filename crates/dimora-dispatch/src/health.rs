@@ -292,6 +292,7 @@ impl NodeHealth {
             self.failure_count = 0;
         }
         if std::mem::take(&mut self.is_awaiting_availability) {
+            self.send_window.record_recovery(now);
             self.record_progress(now);
         }
     }

@@ -21,10 +21,7 @@ const RETRY_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Durat
 
 impl Dispatcher {
     pub(crate) fn fail_overloaded_requests(&mut self, now: Duration) {
-        // A bank with a small share gets few receipts. But a correct node refuses it only while it serves others.
-        if self.router.count_refusing_nodes(now) >= self.router.weak_quorum {
-            (self.backlog_trend).record_progress(self.get_longest_wait(now), now);
-        }
+        self.record_refusals_as_progress(now);
         let error = self.build_overload_error();
         for sequence in self.list_excess_limited_requests(now) {
             self.fail_attempt(sequence, error.clone(), now);
@@ -61,8 +58,16 @@ impl Dispatcher {
 
     /// Keeps a request that a node has just refused from going on through all the others.
     pub(crate) fn fail_overloaded_request(&mut self, sequence: u64, now: Duration) {
+        self.record_refusals_as_progress(now);
         if self.has_waited_out_overload(sequence, now) && self.is_overload_lasting(now) {
             self.fail_attempt(sequence, self.build_overload_error(), now);
+        }
+    }
+
+    /// A bank with a small share gets few receipts. But a correct node refuses it only while it serves others.
+    fn record_refusals_as_progress(&mut self, now: Duration) {
+        if self.router.count_refusing_nodes(now) >= self.router.weak_quorum {
+            (self.backlog_trend).record_progress(self.get_longest_wait(now), now);
         }
     }
 

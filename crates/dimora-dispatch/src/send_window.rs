@@ -16,6 +16,9 @@ const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 /// The same while the bank's other nodes are full.
 const OVERLOAD_WINDOW_BYTES: usize = 4 << 10;
 
+/// The same after an outage, when all banks send their backlogs at once. A refusal costs more than a round trip.
+const RECOVERY_WINDOW_BYTES: usize = 32 << 10;
+
 /// A request of any size passes while the window is not full, so this allows one.
 const MIN_WINDOW_BYTES: usize = 128;
 
@@ -131,6 +134,12 @@ impl SendWindow {
         if now >= self.limit_expires_at {
             self.limit_bytes = OVERLOAD_WINDOW_BYTES;
         }
+        self.limit_expires_at = now + WINDOW_LIFETIME;
+    }
+
+    /// The node can order requests again.
+    pub fn record_recovery(&mut self, now: Duration) {
+        self.limit_bytes = RECOVERY_WINDOW_BYTES;
         self.limit_expires_at = now + WINDOW_LIFETIME;
     }
 

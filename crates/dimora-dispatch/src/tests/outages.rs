@@ -339,6 +339,18 @@ fn censoring_nodes_cannot_hide_crashed_nodes() {
     }
 }
 
+/// The client cannot tell this from a failure of its links to the other nodes, beside a slow cluster.
+#[test]
+#[should_panic(expected = "a hostile holder hides the outage")]
+fn lost_quorum_is_reported_although_only_a_hostile_node_is_reachable() {
+    let mut model = create_default_model();
+    model.modes.fill(Mode::Down);
+    model.modes[0] = Mode::Censoring;
+    model.run(5000, 1);
+    assert_eq!(model.results.len(), 1, "a hostile holder hides the outage");
+    assert_one_no_quorum_error(&model);
+}
+
 #[test]
 fn unreachable_nodes_are_dialled_again_while_others_report_no_quorum() {
     for (reporter_count, limit_ms) in [(5, 2500), (6, 35_000)] {

@@ -169,6 +169,18 @@ fn backlog_of_an_outage_is_sent_as_soon_as_a_node_has_a_quorum() {
     }
 }
 
+#[test]
+fn backlog_of_an_outage_is_mostly_sent_once() {
+    let mut model = create_admitting_model();
+    model.modes.fill(Mode::Refusing(NO_QUORUM));
+    model.run(2000, 12_000);
+    model.modes.fill(Mode::Admitting(5));
+    model.submit_count = 0;
+    model.run(6000, 0);
+    assert_eq!(model.count_receipts(), 12_000);
+    assert!(model.submit_count < 15_000, "{}", model.submit_count);
+}
+
 /// The node keeps its window from opening, without ever being late with a barrier.
 #[test]
 fn entry_node_that_delays_its_barriers_keeps_no_request_in_the_client() {
