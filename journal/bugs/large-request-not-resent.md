@@ -18,4 +18,4 @@ Requests of up to 16 KiB have no pings, so a burst of them can still fill a slow
 Tried and dropped: treating a request as large once the pending ones have over 16 KiB together. That test then passed. But after five nodes had stopped reading for 2.5 s, one hostile entry node held
 single transfers of a bank with 2,000 requests/s for 3.9 s instead of 0.6 s (in the client's test model).
 
-**Tests.** `large_request_is_resent_by_500_ms`, `small_requests_between_large_ones_do_not_fill_a_half_used_uplink` and `faulty_entry_nodes_hold_large_requests_for_a_bounded_time`.
+**Tests.** `unread_large_request_is_resent_by_500_ms` (see `large-requests-resent-while-relayed.md`), `small_requests_between_large_ones_do_not_fill_a_half_used_uplink` and `faulty_entry_nodes_hold_large_requests_for_a_bounded_time`.

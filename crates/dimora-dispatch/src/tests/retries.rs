@@ -24,6 +24,23 @@ fn time_out_requests(
     requests
 }
 
+/// Its receipt comes at once, and shows nothing of the time that a new request needs.
+#[test]
+fn retry_that_was_already_executed_convicts_no_node() {
+    let mut model = create_default_model();
+    let request = model.create_request();
+    model.is_stalled = true;
+    model.submit(request.clone());
+    model.run(10_100, 0);
+    model.is_stalled = false;
+    model.latency = Duration::from_millis(1000);
+    model.run(600, 1);
+    model.submit(request);
+    model.run(1000, 0);
+    assert_eq!(model.count_receipts(), 2);
+    assert_eq!(model.dispatcher.get_statistics().move_count, 0);
+}
+
 #[test]
 fn retries_are_sent_before_new_requests_and_in_their_first_order() {
     let mut model = create_waiting_model();
