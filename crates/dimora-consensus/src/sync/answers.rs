@@ -11,6 +11,9 @@ use crate::local_state::LocalState;
 const MAX_ELEMENT_COUNT: usize = 512;
 
 /// Returns the batches of `owner` from `tip` down to `above_height`, exclusive.
+///
+/// Certified ones descend, since each identifies its parent. Those that lack acks ascend, so that the peer can
+/// ack each as it arrives. After a partition that is a second of the lane's load, on a new connection.
 pub fn collect_batches(
     local: LocalState,
     owner: NodeId,
@@ -18,11 +21,17 @@ pub fn collect_batches(
     above_height: Height,
 ) -> MessageResult<Vec<PeerMessage>> {
     let lane = local.lanes.get(owner.index());
-    let store = lane.ok_or("fetch for an unknown lane")?.store();
+    let lane = lane.ok_or("fetch for an unknown lane")?;
+    let store = lane.store();
     let batches = std::iter::successors(store.find(tip), |batch| store.find(batch.parent()))
         .take_while(|batch| batch.height() > above_height)
         .take(MAX_ELEMENT_COUNT);
-    Ok(batches.cloned().map(PeerMessage::Batch).collect())
+    let mut messages: Vec<_> = batches.cloned().map(PeerMessage::Batch).collect();
+    let is_in_window = tip.height.saturating_sub(above_height) <= local.env.config.lane_window;
+    if tip.height > lane.certified().height && is_in_window {
+        messages.reverse();
+    }
+    Ok(messages)
 }
 
 /// Returns the master's proposals from `tip` down to `above_height`, exclusive.
