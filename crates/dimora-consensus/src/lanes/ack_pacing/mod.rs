@@ -44,6 +44,10 @@ const BUDGET_BYTES_PER_MIN_RATE: usize = 768;
 /// already, and a larger window would only make its small banks wait behind the others' backlog.
 const PACED_DURATION: Duration = Duration::from_secs(1);
 
+/// For this long after a quorum has returned, certificates are late because lost batches are fetched over new
+/// connections. A lower limit would only hold back the outage's backlog.
+const OUTAGE_REPAIR_DURATION: Duration = Duration::from_secs(2);
+
 /// A bucket holds what the executor takes in this time.
 const BURST_DURATION: Duration = Duration::from_millis(50);
 
@@ -153,7 +157,7 @@ impl AckPacer {
         // No peer can lengthen a write but by its batches, so only a slow disk gets an allowance for it.
         let write_allowance = DELAY_ALLOWANCE.min(backlog.write_baseline * 2);
         let delay = (backlog.certificate_delay)
-            .min(running_time - self.outage_ended_at)
+            .min(running_time.saturating_sub(self.outage_ended_at + OUTAGE_REPAIR_DURATION))
             .max(self.executor.estimate_delay(workload, running_time))
             .saturating_sub(DELAY_ALLOWANCE)
             .max(backlog.write_delay.saturating_sub(write_allowance));
