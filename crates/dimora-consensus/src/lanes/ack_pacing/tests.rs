@@ -1,4 +1,8 @@
+use dimora_types::{Cut, NodeId};
+
 use super::*;
+use crate::lanes::Lanes;
+use crate::testing::create_environment;
 
 const TICK: Duration = Duration::from_millis(25);
 
@@ -145,4 +149,25 @@ fn own_lane_is_protected_only_from_lanes_that_stand_out() {
         }
         assert_eq!(compute_protected_rate(&accounts.each_mut(), 0), expected);
     }
+}
+
+#[test]
+fn late_certificates_lower_the_limit_only_two_seconds_after_an_outage() {
+    let mut env = create_environment(NodeId(0), 4);
+    let mut lanes = Lanes::new(&env, &Cut::genesis(4), None, None);
+    let backlog = Backlog {
+        certificate_delay: Duration::from_secs(3),
+        write_delay: Duration::ZERO,
+        write_baseline: Duration::ZERO,
+        master_delay: MasterDelay::Normal,
+    };
+    let limits = [(false, 40), (true, 80), (true, 20)].map(|(has_quorum, tick_count)| {
+        env.has_quorum = has_quorum;
+        for _ in 0..tick_count {
+            env.now.uptime += TICK;
+            lanes.pace_acks(&env, backlog);
+        }
+        lanes.ack_pacer.lane_rate.get_current_limit()
+    });
+    assert_eq!(limits, [131_072.0, 131_072.0, 16_384.0]);
 }

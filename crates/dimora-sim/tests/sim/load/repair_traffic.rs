@@ -98,6 +98,48 @@ fn large_batches_in_transit_are_not_fetched() -> TestResult {
     Ok(())
 }
 
+/// Records the heights of the batches of lane 0 in the order of their arrival.
+struct RecordHeights(Arc<Mutex<Vec<u64>>>);
+
+impl Behavior for RecordHeights {
+    fn filter_input(&mut self, input: Input, _: &mut Context) -> Option<Input> {
+        if let Input::Message { message, .. } = &input
+            && let PeerMessage::Batch(batch) = message
+            && batch.lane() == NodeId(0)
+        {
+            self.0.lock().unwrap().push(batch.height());
+        }
+        Some(input)
+    }
+}
+
+/// Each can then be acked while the later ones are still on their way.
+#[test]
+fn batches_that_a_partition_has_lost_arrive_in_ascending_order() -> TestResult {
+    let mut simulation = Simulation::new(SimulationConfig::new(1, 4));
+    simulation.check_progress(from_s(5))?;
+    let nodes: Vec<_> = simulation.committee().nodes().collect();
+    let load = simulation.start_load(Load::new(400.0));
+    let partition = simulation.start_fault(Fault::Link {
+        sources: nodes.clone(),
+        targets: nodes,
+        conditions: LinkConditions {
+            loss_probability: 1.0,
+            ..Default::default()
+        },
+    });
+    simulation.run_for(from_ms(400))?;
+    simulation.stop_load(load);
+    simulation.run_for(from_ms(50))?;
+    let heights = Arc::default();
+    add_behavior(&simulation, NodeId(3), RecordHeights(Arc::clone(&heights)));
+    simulation.stop_fault(partition);
+    simulation.run_for(from_s(1))?;
+    let heights = heights.lock().unwrap();
+    assert!(heights[..10].is_sorted(), "{heights:?}");
+    Ok(())
+}
+
 #[test]
 fn delayed_batches_are_fetched_less_than_twice() -> TestResult {
     let (mut simulation, node) = (start_busy_cluster()?, NodeId(12));
