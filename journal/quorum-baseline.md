@@ -10,7 +10,7 @@ It needed a slow node in the quorum. Real processes showed more, with 4 nodes at
 | what held requests | evidence | change |
 |---|---|---|
 | The baseline was the least recent certification time, and rose by 1% of the elapsed time | 60 to 80 ms beside a real round trip of 190 to 330 | It is at least the round trip to the current quorum |
-| Jitter counted as a queue | At 750,000/s certificates were 50 to 250 ms late with idle cores | The longest recent gap between certificates, up to 200 ms, is added to the window's target and deducted from the delay that lowers the limit on acks |
+| Jitter counted as a queue | At 750,000/s certificates were 50 to 250 ms late with idle cores | The longest recent gap between certificates, up to 200 ms, is added to the window's target and, [among equally busy lanes](bugs/jitter-hides-hostile-lanes.md), deducted from the delay that lowers the limit on acks |
 | The limit on acks fell to 1.25 times the lanes' means of the last 4 s, and rose by an eighth per period | 16,384/s per lane during the drain | It follows the rates of the last second, doubles every 250 ms from any value while more than f lanes wait, and falls only if a lane stands out |
 | The same after a partition | 28,000 of 131,072/s for the first second | Late certificates do not count for 2 s after a quorum returns |
 | Batches that a partition had lost came back highest first | Nothing was acked until 6 MB had crossed a new connection | Uncertified batches are answered lowest first |
@@ -41,7 +41,15 @@ Real processes on 16 shared processors, presigned, one transfer per request, one
 
 In the last row the slow node executes about as much as is offered, and the quorum needs it. On 13 machines, together with the client's changes, the site cost 2.3 s and the master 2.27 s, in one run each.
 
-FLAPPING
+With `--packets`, 4 nodes at 160,000/s lose their quorum for 3 s in every 6, twice. Each row adds to the one above, and has one run unless it lists two.
+
+| | p99, s | longest wait, s |
+|---|---|---|
+| all other changes | 9.0, 8.9 | 10.8, 11.3 |
+| answers lowest first | 6.6 | 9.3 |
+| 2 s without late certificates | 6.2, 6.2 | 8.3, 7.2 |
+
+The seconds after a healing settle 30,000, 170,000 and 580,000. A new connection takes about 0.4 s, and its slow start 0.6 s more for the lost 6 MB. Through the testbed's relay the same load waits 5.2 s.
 
 ## Large requests
 
@@ -50,6 +58,7 @@ FLAPPING
 ## What stands in the way
 
 - **A slow executor in a minimal quorum** sets the drain's rate, since each node acks only what it can execute. Receipts need only f+1 executors, but that node's own banks would wait for its whole lag.
+- **New connections after a partition** use a third of a period of 3 s, as measured above.
 - **Lanes far above the others.** A lane is acked at 131,072/s, or 1.5 times the (f+1)-th busiest, and at 1.25 times that under a lasting queue. This is the bound on hostile lanes, so it stays.
 - **A lag of 1 s beyond 65 MB/s per lane.** At 100 MB/s it costs 15% (simulated). The bytes must be in memory for the whole lag, and twice the allowance on 13 lanes would be 2.3 GiB. The lanes' memory under a lag is their load times that lag, so it cannot fall either.
 - **A route that grows by over 1 s** limits a lane for some round trips, since no signal of it arrives sooner.

@@ -8,6 +8,6 @@
 
 **Fix.** The baseline follows the quorum, gaps between certificates count as jitter, and the limit doubles while more than f lanes wait for it. [The design](../quorum-baseline.md) has the traces and the figures.
 
-**Cost.** Under jitter a lane queues up to 200 ms more, and hostile lanes can cause that much more delay before their limit falls.
+**Cost.** Under jitter a lane queues up to 200 ms more.
 
 **Tests.** `loss_of_the_masters_site_beside_a_slow_disk_fails_no_request`, where 5,569 attempts failed, and `backlog_of_more_than_f_lanes_lifts_the_least_limit_within_a_second`.

@@ -88,8 +88,8 @@ impl Replica {
         };
         lanes.assign_verification(env, master_primary, &self.peers, own_load);
         let backlog = Backlog {
-            certificate_delay: (window.get_queueing_delay(env.running_time()))
-                .saturating_sub(window.get_jitter()),
+            certificate_delay: window.get_queueing_delay(env.running_time()),
+            certificate_jitter: window.get_jitter(),
             write_delay: self.committer.get_wait(env),
             write_baseline: self.peers[env.node].get_sync_baseline(),
             master_delay: self.replacement.classify_master_delay(env),

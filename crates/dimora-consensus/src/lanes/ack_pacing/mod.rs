@@ -48,6 +48,9 @@ const PACED_DURATION: Duration = Duration::from_secs(1);
 /// connections. A lower limit would only hold back the outage's backlog.
 const OUTAGE_REPAIR_DURATION: Duration = Duration::from_secs(2);
 
+/// The lanes count as equally busy while none exceeds this multiple of the (f+1)-th busiest.
+const MAX_EVEN_RATE_FACTOR: f64 = 2.0;
+
 /// A bucket holds what the executor takes in this time.
 const BURST_DURATION: Duration = Duration::from_millis(50);
 
@@ -56,6 +59,8 @@ const BURST_DURATION: Duration = Duration::from_millis(50);
 pub struct Backlog {
     /// How late this node's own certificates are. That covers its links, and its peers' disks and verifiers.
     pub certificate_delay: Duration,
+    /// The part of that which recent gaps between certificates explain.
+    pub certificate_jitter: Duration,
     /// For how long the current group commit has been in flight.
     pub write_delay: Duration,
     /// The shortest recent group commit.
@@ -156,7 +161,8 @@ impl AckPacer {
         let total_rate = self.executor.update_rate(workload, running_time);
         // No peer can lengthen a write but by its batches, so only a slow disk gets an allowance for it.
         let write_allowance = DELAY_ALLOWANCE.min(backlog.write_baseline * 2);
-        let delay = (backlog.certificate_delay)
+        let jitter = backlog.certificate_jitter * u32::from(are_rates_even(lanes));
+        let delay = (backlog.certificate_delay.saturating_sub(jitter))
             .min(running_time.saturating_sub(self.outage_ended_at + OUTAGE_REPAIR_DURATION))
             .max(self.executor.estimate_delay(workload, running_time))
             .saturating_sub(DELAY_ALLOWANCE)
@@ -233,6 +239,13 @@ impl AckPacer {
             account.credit = credit;
         }
     }
+}
+
+/// Returns false if up to f lanes are far busier than the rest. Their batches can then be what interrupts
+/// the certificates.
+fn are_rates_even(lanes: &[Lane]) -> bool {
+    let rates = lanes.iter().map(|it| it.pacing.rate_account.recent_rate);
+    rates.clone().fold(0.0, f64::max) <= MAX_EVEN_RATE_FACTOR * find_correct_rate(rates)
 }
 
 /// Returns by how much the busiest other lane exceeds the (f+1)-th busiest lane.

@@ -157,6 +157,7 @@ fn late_certificates_lower_the_limit_only_two_seconds_after_an_outage() {
     let mut lanes = Lanes::new(&env, &Cut::genesis(4), None, None);
     let backlog = Backlog {
         certificate_delay: Duration::from_secs(3),
+        certificate_jitter: Duration::ZERO,
         write_delay: Duration::ZERO,
         write_baseline: Duration::ZERO,
         master_delay: MasterDelay::Normal,

@@ -53,3 +53,21 @@ fn correct_lanes_do_not_give_way_to_hostile_ones_when_the_syncs_slow_down() -> T
     assert_eq!(simulation.record().refusal_count, refusal_count);
     Ok(())
 }
+
+/// Their large batches interrupt the certificates, which must not pass for jitter.
+#[test]
+fn hostile_lanes_that_fill_the_downlinks_delay_no_real_client_beyond_the_bound() -> TestResult {
+    for seed in 1..=3 {
+        let (mut simulation, _) = start_attack(seed, 2_000_000_000)?;
+        for node in simulation.get_correct_nodes() {
+            let bytes_per_s = 10e6 / f64::from(SCALE);
+            simulation.start_fault(Fault::SlowDownlink { node, bytes_per_s });
+        }
+        simulation.run_for(from_s(5))?;
+        let start = simulation.now();
+        simulation.run_for(from_s(15))?;
+        let wait = simulation.get_longest_wait_since(start);
+        assert!(wait <= from_ms(4200), "seed {seed}: {wait:?}");
+    }
+    Ok(())
+}
