@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .divide_banks import format_scenario, list_ranks
 
-SCENARIO = Path(__file__).parent / "../scenarios/performance/national-peak.toml"
+SCENARIO = Path(__file__).parent / "../../scenarios/performance/national-peak.toml"
 
 
 class DivideBanksTest(unittest.TestCase):
