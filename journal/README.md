@@ -27,6 +27,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [How long a successor gets](new-view-timeout.md)
 - [A log and f+1 replies let a node execute, not sign](replies-are-no-votes.md)
 - [The first block after a stall](large-blocks.md)
+- [The opening of a view](view-opening.md)
 - [A batch as one buffer, off the core's thread](batch-buffer.md)
 - [The node's threads](node-threads.md)
 - [Four peers that flood](peer-flood.md)
@@ -34,6 +35,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [Model checking the view change](model-checking.md)
 - [Correct lanes must not give way to hostile ones](protected-lanes.md)
 - [What 13 nodes spend per message](cost-per-message.md)
+- [A fault's backlog waited for the node's own controllers](quorum-baseline.md)
 
 ## The watchdog
 
@@ -75,9 +77,11 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [A limit on one bank's old ids](old-id-limit.md)
 - [The simulator runs the real client and the real admission](real-clients-in-the-simulator.md)
 - [The cost of a request on one host](request-cost.md)
+- [What a request costs on its way in and out, at 750,000/s](capacity-cost.md)
 - [The backlog of an overload stays in the client](send-window.md)
 - [The longest waits come from queues that are not fair](overload-onset.md)
 - [One window of bytes for each direction of a client's link](byte-windows.md)
+- [The payer's share pays for the decision](prepaid-resolutions.md)
 
 ## Links
 
@@ -98,6 +102,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [An id that is reused within the id window](reused-id-on-another-day.md)
 - [A statement's time bound is pinned to a sequence number](statement-pins.md)
 - [Execution in three stages](executor-pipeline.md)
+- [What execution and storage cost per transfer](execution-cost.md)
 - [Throughput with 100 transfers per request](batched-throughput.md)
 - [Statements and the credit feed](verified-history.md)
 - [A cursor identifies the history that it counts](cursor-history.md)
@@ -108,6 +113,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 ## Storage
 
 - [One group commit, two files](log-and-journal.md)
+- [Group commits that paused every node](large-commits.md)
 - [Layers of the store, and an archive that hangs](storage-layers.md)
 - [The id log](id-log.md)
 - [The id index](id-index.md)

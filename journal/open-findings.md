@@ -7,15 +7,12 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 |---|---|---|
 | A new id resembles a rewrite | It has the bytes of one (`id-guards.md`) | `new_id_that_is_another_spelling_of_a_paid_one_is_paid` |
 | An id is reused within the window | Fixed if the settlement day differs. Otherwise it has the bytes of a retry (`reused-id-on-another-day.md`) | `text_id_with_only_another_creation_time_is_no_duplicate` |
-| A route that grows by over 1 s; a key change after a slowdown | A lane keeps its steady rate up to 1 s (`send-window.md`). Hostile nodes can sway any rule that asks peers to confirm a delay | `longer_route_or_pause_refuses_nothing`, `key_change_of_a_hostile_primary_after_a_slowdown_delays_no_bank_by_5_s` |
+| A route that grows by over 1 s; a key change after a slowdown | A lane keeps its steady rate up to 1 s (`send-window.md`). Hostile nodes can sway any rule that asks peers to confirm a delay. The slowed node takes its processor for congested links (`view-opening.md`) | `longer_route_or_pause_refuses_nothing`, `key_change_of_a_hostile_primary_after_a_slowdown_delays_no_bank_by_5_s` |
 | An era starts again from an old cluster file | No fix exists (`resumption.md`) | `era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` |
 | A false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
 | A disk turns slow before a late proposal (P4); a silent successor withholds its view change beside a round trip of 9 s (P3) | Holding the backups for unproposed batches too fixed the first, and broke P3 on slow disks (`watchdog-cooldown-gaps.md`) | `voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary`, `silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time` |
-| A trickling primary in an overload; one bank's large requests; colluding entry nodes beside a large burst | `attacks-on-pacing-and-cooldown.md` | `primary_that_orders_a_twentieth_of_an_overload_delays_no_small_bank_by_6500_ms`, `overload_by_large_requests_of_one_bank_delays_no_small_bank_by_5_s`, `colluding_entry_nodes_delay_a_large_burst_no_more_than_a_small_one` |
-| Small banks beside a stall or large requests, where execution is the limit | Traced in `overload-onset.md`. A silent stall costs 5.4 s at 80% of the capacity and 6.2 s at 150%; large requests 0.8 to 1.3 s | `stall_in_the_cooldown_at_80_percent_of_the_capacity_delays_no_small_bank_by_5_s`, `large_requests_of_one_bank_spare_small_banks_on_slow_executors` |
-| A censoring entry node just after a stall | **Worse than 2d7b256**: `audit/stall-then-censor` waits 2.6 to 3.0 s against 1.6, with a limit of 1.5. In the client's model, pongs from the stall count as congestion for 10 s, and a censored bank gets no receipt that lowers its latency. Not attempted: ask again while a request is overdue, and let a prompt pong end the report. That needs runs in an overload | `censoring_entry_nodes_after_a_stall_delay_a_bank_at_most_1500_ms` |
-| The largest bank after its site's power loss | 7.3 and 8.2 s, against 5.0 s on 7360c0b, in one run each. The simulator shows no difference between those commits (`where-the-time-goes.md`) | **none** |
-| Overload and outages | `two-controllers.md`, `send-window.md`, `overload-onset.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks`, `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
+| The onset of an overload | `two-controllers.md`, `send-window.md`, `overload-onset.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks` |
+| A flapping quorum; banks that return with a backlog | 13 machines at 250,000/s wait 10.5 and 18.6 s, since a period settles less than it is offered (`bugs/backlog-held-after-an-outage.md`, `quorum-baseline.md`). The simulated return needs 2.7 s of execution beside new load | `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
 | A conflict is `PDNG` | `BLCK` means frozen funds, and was undone (`bugs/conflict-status.md`) | `transaction_status_alone_shows_that_a_conflict_is_final` |
@@ -39,11 +36,12 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A dead leader beside a round trip of 6 s | Half the wait of `unreachable` gave 30 s. Without it the limit is met, but each brief absence on slow links ends a view (`bugs/dead-primary-on-slow-disks.md`) | `receipts_resume_within_25_s_of_a_kill_beside_a_round_trip_of_six_seconds` |
 | A slow primary beside late backups | Two other measures of the lag replaced it, and correct primaries too (`bugs/slow-voter-replaces-masters.md`). The case of slow disks does not show in the simulator | `slow_primary_that_delays_the_backups_by_sixteen_seconds_is_replaced` |
 | Hostile nodes beside a very late voter or a dead link | Fixed up to 10 s, where the key lease ends (`bugs/slow-voter-replaces-masters.md`, `bugs/primary-without-a-median.md`) | `hidden_votes_and_a_voter_twelve_seconds_late_replace_at_most_one_primary`, `silent_accusers_and_a_link_that_stays_dead_replace_no_primary` |
-| Waits in the cooldown; colluding entry nodes | Shorter limits gave 4.74 s and 5.42 s, and leave a correct primary no slack. Earlier resends timed out on a slow uplink (`bugs/waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound`, `colluding_entry_nodes_delay_a_bank_at_most_1500_ms`, `colluding_entry_nodes_delay_a_lasting_load_no_more_than_a_burst` |
+| Waits in the cooldown | Four hostile primaries cost 6.2 s, and the promises to correct nodes add up to 6.05 s (`view-opening.md`, `bugs/waits-in-the-cooldown.md`) | `dropped_request_and_a_stall_in_the_cooldown_stay_within_the_bound` |
+| A slow reader with three colluding entry nodes | 1.85 s (`bugs/second-round-of-samples.md`) | `slow_reader_and_its_colluders_delay_a_burst_at_most_1500_ms` |
+| Only a hostile node is reachable in an outage | Not attempted. The client cannot tell that from a failure of its own links | `lost_quorum_is_reported_although_only_a_hostile_node_is_reachable` |
 | A slow uplink | The client cannot tell a slow reader from it. Pings for bursts of small requests let one node hold a busy bank for 3.9 s (`bugs/large-request-not-resent.md`). More time for slower links let one hold a request for 17 s (`bugs/slow-uplink.md`). Both were undone | `large_request_leaves_a_stalling_node_by_500_ms_on_a_slow_uplink`, `burst_of_small_requests_does_not_fill_a_half_used_uplink`, `request_crosses_an_uplink_of_200_kbit_s` |
 | Messages over 5 s late | Fixed up to 4.5 s. Repeated replacements on starved real nodes did not reproduce (`bugs/starved-processors.md`) | `processors_that_fall_six_seconds_behind_settle_requests` |
-| A censoring entry node beside full lanes | The rate limit now converges, and has a ceiling. A slow start and longer holds of resends did not help. Leaving a hostile entry node sooner met the limit in the client's model, but doubled the load of a slow cluster (`bugs/full-lanes.md`) | `censoring_entry_node_in_a_slow_cluster_delays_a_bank_at_most_4200_ms` |
-| Scenario limits | A smaller first cut met the stall's limit in the simulator, but changes what voters accept (`bugs/stall-behind-the-backlog.md`). Without the allowance of `lag`, detection still takes 4.2 s (`bugs/late-detection-on-busy-processors.md`). | `first_receipt_follows_the_vote_against_a_silent_primary_within_500_ms`, `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors` |
+| A slow primary on busy processors | Without the allowance of `lag`, detection still takes 4.2 s (`bugs/late-detection-on-busy-processors.md`) | `primary_at_three_quarters_is_replaced_within_three_seconds_on_busy_processors` |
 | More than f cold nodes | A cold primary now hands over. Every quorum still waits for a cold node (`bugs/cold-primary.md`) | `more_than_f_cold_nodes_keep_no_bank_waiting` |
 | A flood from many addresses | Evicting used connections last kept an open one, but let the flood lock out every new observer (`bugs/flood-evicts-observers.md`) | `flood_from_more_addresses_than_slots_evicts_no_other_source` |
 | A proposal per view is kept | A bound was run, and ended liveness (`bugs/proposals-after-a-restart.md`) | `views_without_a_commit_stay_within_five_windows_of_proposals` |
@@ -53,39 +51,62 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | finding | what was tried | test |
 |---|---|---|
 | A paid id is rewritten; a payment without a UETR comes under a new `MsgId` after the window | New ids of that kind are refused, and a guard covers the window (`bugs/convertible-id.md`, `bugs/uetr-gained-or-lost.md`) | `paid_id_that_becomes_a_serial_number_is_not_paid_again`, `transaction_without_a_uetr_keeps_its_id_in_another_message` |
-| A rewritten id is in flight while its payee's branch registers | A guard under the head office paid twice beside programs of 0.3.0 (`bugs/released-repeat-to-branch.md`). By reading | **none** |
-| A decision names only a reused `MsgId` | It has the bytes of one for the later payment (`bugs/reused-id-confirms-expired.md`) | **none** |
-| A return of a payment without identifiers states another's | Refusing it rejected returns that quote a delivered recall. An exact fix must scan the account for that recall (`bugs/quoted-recall-rejected.md`) | `return_with_the_end_to_end_id_of_another_payment_is_refused` |
-| A conflict's `first_status` stays `pending` | Not attempted; it needs a ledger rule (`bugs/conflict-stays-pending.md`) | `conflict_with_a_pending_transfer_follows_its_rejection` |
-| A bulk mixes closed and open creation times | Not redating only moves the rejection (`bugs/bulk-order-after-stale-key.md`) | `bulk_call_with_a_closed_and_an_open_time_executes_in_order` |
+| A respelled copy with a closed time is redated after the first's id window | The ledger can record nothing for a closed time (`bugs/deferred-copy-pays-twice.md`). By reading | **none** |
+| A decision names only a reused `MsgId` | It has the bytes of one for the later payment (`bugs/reused-id-confirms-expired.md`, with three designs that fail) | `decision_with_only_a_reused_message_id_confirms_nothing_at_another_gateway` |
+| A return states another payment's identifiers where nothing can be compared | It must state the amount. Refusing all such returns would refuse every return of a pruned payment (`bugs/return-names-two-payments.md`) | `return_that_names_two_pruned_payments_of_one_amount_is_refused` |
+| A conflict stays `pending` if its guard was written and released in one block, and later settles | `bugs/conflict-stays-pending.md`. By reading | **none** |
+| A row that is redated after `created_in_future` is overtaken | Not attempted (`bugs/bulk-order-after-closed-time.md`). By reading | **none** |
+| Readers of 0.3.0 stop at a new query or guard | Only an upgrade step (`bugs/released-readers-stop.md`) | **none** |
 | Headers, outcomes and entries of a pruned ledger after a resumption or a join | Nothing that one node holds proves them (`coverage.md`, `bugs/receipts-after-a-pruned-resumption.md`) | `disasters::pruned_sources`, `node_regains_the_headers_of_its_older_blocks_after_all_peers_have_pruned_block_1`, `lost_entries_of_retained_blocks_are_not_refused_as_pruned` |
 | The peers' oldest block is a node's only missing one; a refill waits for a silent peer | `coverage.md` | `the_only_missing_block_is_awaited_if_it_is_the_oldest_of_the_peers`; **none** |
-| A node that catches up takes 672 to 716 MiB, in 0.3.0 too, against the 600 of 0.2.0's overload | Not attempted | **none** |
+| A node that catches up takes 700 to 940 MiB; a million reservations take 604 to 625 MiB in all, and lengthen a start by seconds | `catch-up-rate.md`, `execution-cost.md` | **none** |
+| Banks wait during a catch-up on a busy host | 5 and 22 s in two runs. Serving does not yield to a node's own lane, but the host's load may explain both (`catch-up-rate.md`). The simulator has no uplinks | **none** |
 | Rare blocks of rule version 4 have no variant | `bugs/block-with-two-results.md`, `bugs/many-superseded-guards.md` | `a_store_that_has_dropped_successors_in_another_order_has_its_variant` |
 | A feed waits for the rebuild after a resumption | The entry at its cursor is what detects a rollback | `feed_delivers_a_new_credit_while_the_entry_at_its_cursor_is_not_ready` |
 | Old copies count as current disks | Without a later input they have the same bytes (`bugs/old-copies-count-as-complete.md`) | `old_copies_of_disks_do_not_prove_a_plan_complete` |
-| A lag beyond seven budgets per lane (P3) | A rule against it replaced correct primaries (`lag-and-throughput.md`). Computed | **none** |
+| A lag beyond seven budgets per lane (P3) | A rule against it replaced correct primaries (`lag-and-throughput.md`). Twice the allowance would take 2.3 GiB (`quorum-baseline.md`) | `lag_in_the_cooldown_does_not_limit_100_mb_per_s_in_each_lane` |
 | A starved primary; uncounted handovers; a slow primary on very slow disks | Not attempted | `primaries_that_are_starved_in_turn_are_replaced_at_most_once`, `handover_and_a_pause_of_the_successor_end_at_most_one_view`, `slow_primary_is_replaced_in_time_although_every_sync_takes_six_seconds` |
 | A pause beside a restart after slow syncs (P4) | Not attempted (`bugs/pause-beside-a-restart.md`) | `voter_that_pauses_beside_a_restart_after_slow_syncs_replaces_no_primary` |
 | A frozen primary in the cooldown costs 5.7 s | The price of P4 (`bugs/pause-and-catch-up-in-the-cooldown.md`) | `primary_that_stays_paused_in_the_cooldown_delays_no_bank_by_5_s` |
-| Starved acceptances; large requests ordered twice; a follower's crash | Not attempted | `overload_completes_as_many_two_phase_transfers_for_one_payee_as_for_many`, `large_requests_on_links_with_spare_capacity_are_ordered_once`, `follower_crash_beside_a_route_of_270_ms_limits_no_busy_bank` |
+| A slow executor in a minimal quorum sets the drain's rate | **Worse than 2780207e**: 7.5 s against 5.0, in one run each (`quorum-baseline.md`) | **none** |
+| Small banks beside requests near 2 MB | `overload/large-requests` met its limits of 1 s and 5% of copies in one run of three (`bugs/large-requests-ordered-twice.md`). The simulator's test passes | **none** |
+| 3% of loss without BBR on the nodes | More stripes and more entry nodes left a p99 of 4.6 s or more (`lossy-links.md`). `loss/three-percent-without-bbr` fails | **none** |
+| Dozens of banks fill the pending table in a stall; old ids in a hostile lane or in reads of guards | `bugs/few-banks-fill-the-pending-table.md`, `bugs/uncharged-old-ids.md` | **none** |
+| The targets for processor time without AVX-512 | `capacity-cost.md`, `execution-cost.md`. `performance/cost-*` and `capacity-*-nodes` fail there | **none** |
 | Reads make payments fail | A refusal of their own kind lowered it from 17 to 40% to 1 to 13% (`bugs/limit-on-one-kind-blocks-all-requests.md`) | `reads_that_overload_the_nodes_before_their_limit_applies_fail_no_payment` |
-| Slower than 0.3.0: bulk returns and decisions, and a block of many expiries | `bugs/bulk-decision-expires.md`, `bugs/expired-reservations-keep-cover.md` | **none** |
-| A slow reader's export is reset; a hostile flood delays banks | Not attempted. The first needs the kernel's timeout of 60 s | **none** |
+| Slower than 0.3.0: returns, decisions, XML imports, and a block of many expiries | `stated-originals.md`, `execution-cost.md` | **none** |
+| A slow reader's export is reset; a hostile flood delays banks | The first needs the kernel's timeout of 60 s. `hostile-flood` waited 1.25 s at 5% of its load (0.3.0: 1.09 s), 2.2 s at 60% and 4.1 s at all of it, which saturated 16 cores. One run each, and all missed its p99 | **none** |
+| Further tests of the known issues | | `row_with_a_withholding_note_is_not_paid`, `count_without_a_colon_after_an_unknown_label_is_compared`, `repeat_with_another_date_pays_nothing_after_the_id_window`, `report_of_a_directory_lists_the_transfers_of_blocks_without_a_certificate`, `pruning_error_skips_no_single_entry_between_two_losses_with_one_bound`, `one_damaged_run_leaves_the_other_runs_in_use`, `times_that_a_bank_has_sent_days_ahead_do_not_block_it_when_they_arrive`, `the_largest_reservations_fit_the_sizing_of_a_node`, `primary_that_starts_5_s_late_after_a_restart_stays`, `quorum_that_has_just_returned_is_no_stall` |
 
-Leads that nobody has run:
+### Found by the testers of the work on speed
+
+All were shown on real processes with a control, and all are worse than 2780207e.
+
+| finding | cause | test |
+|---|---|---|
+| Two full hostile lanes of 7 on one saturated link make banks wait 12.6 to 14.4 s in three runs, and 26 s in a longer one, against 3.0 to 3.4 s | The allowance for jitter and the new baseline hid the queue. The first is fixed in the simulator (`bugs/jitter-hides-hostile-lanes.md`); that run was not repeated. At 64 Mbit/s the simulator still waits 4.9 s | **none** |
+| One slow peer makes a pruning node fill a disk of 150 MiB and exit, in both of two runs | It keeps segments for that peer until 15% is free, and the next checkpoint or merge probably needs more. Not shown at production sizes | **none** |
+| One bank's queries of 128 old transfers raise the others' p99 from 60 ms to 1.4 and 3.9 s | The limit on old ids does not count that query | **none** |
+| Censoring entry nodes hold concurrent requests of 1 MB for 2.5 to 2.7 s, against 0.9 to 1.0 s | A move restarts their time for a relay before it selects them | **none** |
+| A gap of 14 large blocks takes 5.4 to 7.1 s, against 2.4 to 3.5 s | Each retry fetches one block, and waits for a new timeout | **none** |
+
+### Leads that nobody has run
 
 - With 24,000 banks at 12,000/s, throughput collapsed after a restart of all nodes, beside a starved generator. The pool of handshakes evicts those in progress.
 - From 16 nodes on, a block can exceed a repair's limit of 192 MiB. Blocks can now be several times larger under a late primary.
 - If a resumption omits a bank's registration and a later bank had been renumbered, the first bank's funding may go to the second.
 - A plan does not merge entries from sources that are damaged in different accounts. A failed rebuild leaks its runs until the next start.
 - The audit waits for `reserved` to be 0 before it reads the statements, which can now precede the last `release` entries.
+- A second timeout makes a peer read 32 whole blocks for a search of certificates, and a walk 256.
+- The limit on the f busiest lanes binds if the banks make one lane twice the mean at 900,000/s.
 
 ## Promises that fixes have narrowed
 
 - A lane's rate has a ceiling of 131,072 operations/s even while no work queues (C30).
 - While syncs take over 1 s, the rules of P3 count an accepted proposal as ordered, and `deadline` bounds its commit. In a slow cluster a block's 5 s count from when a voter held its digest (C23).
 - After an upgrade under a ledger time that is ahead, transfers with an expiry fail although the clocks are right again (C24).
+- A request of over 16 KiB that a node has read is resent by 1 s, not 500 ms (K6). So is any request while all receipts are slow, which a hostile entry node can feign.
+- For 2 s after an outage, late certificates lower no lane's limit.
 
 The work on speed, joining and resumption changed these. A model that wrote none of it listed them.
 
@@ -119,7 +140,11 @@ The work on speed, joining and resumption changed these. A model that wrote none
 ## Seen once by a tester, and not traced
 
 - One bank that repeats shuffled old ids in bulk, on a ledger of 109 million, made another's reads wait 12.7 s on a starved host; the control waited 4.1 s.
-- With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane.
+- With syncs of 200 ms, one bank at 25,000/s fell to about 6,000/s for 10 s, which is below the least limit of a lane. A later run reached its rate after 5 s, without a refusal.
+- 801 banks that start to send invalid signatures at once, on 4 nodes at 280,000/s, give a p99 of 4 to 5 s over all banks, and 5 to 6 s on 2780207e. No control ran at that rate.
+- A hostile peer lengthens a catch-up on a half-full link from 8.3 s to 11.9 s if it withholds, 16.7 s if it forges, and 14.2 and 20.7 s with both. These are single runs, and banks waited under 0.8 s.
+- `load_beyond_the_links_is_shed` runs seed 1 against a limit of 150 requests/s. Seeds 3, 4 and 7 settle 136, 136 and 30 (`catch-up-rate.md`).
+- A test of reused ids once got `no_details_key` on an overloaded host. `local start` only warns if a bank's key is not set up in 10 s, which the fixture probably ignored.
 - Two waits for `voting` timed out after 7 and 9 recoveries in 4 minutes, probably on the budget of empty batches. One view lacked evidence just after an upgrade, and had it in a rerun. About 800 attempts did not repeat that (`bugs/idle-ledger-lacks-evidence.md`).
 - With lasting syncs of 2.1 s a restarted node needed 26 s to vote, and two restarts 30 s apart stalled payments for 59 s.
 - After a restore beside a full archive a node warns `cannot open segment-N.log`, although `verify ledger` passes.
@@ -180,7 +205,30 @@ Each was judged by a model that did not write the change. The other checks that 
 | `benchmarks/watch.sh` alternates within one load | a following reader, and one on the nodes' processors |
 | the audit's `late_refusal` counts from 1 s before a bank's first submission, if it sent nothing in an outage's first second | a late refusal of such a bank. No other model has checked this change |
 
+### Tests that the work on speed changed
+
+| test | change | another model's verdict |
+|---|---|---|
+| `large_request_that_a_node_has_read_is_resent_by_1_s` | **weaker** by design: it was 500 ms, which still holds for an unread request | not checked |
+| `slow_cluster_gets_no_copies_once_f_plus_2_nodes_report_congestion` | the nodes report in every pong, and the latency is 1.3 s instead of 900 ms | not checked |
+| `large_requests.rs`; the test of the open window of verification | the first scales `entry_node_bytes_per_s` like its links, and the second sets a wait for the verifiers | not checked |
+| `closed_time_fails_no_chain` | it replaces a test of that chain's rejection | not checked |
+| `original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned` | the return must state the amount | not checked |
+| all seeds of the simulator | their workload draws extra guards, so the regression seeds run other histories than those that failed | not checked |
+| `held_lanes.rs`; `collusion.rs` | stricter: the first counts 5 s later, and three limits fell from 2 s | not checked |
+| the test of the acks' rate in a stall; `only_the_own_lane_counts_against_the_budget` | they follow the new share of a half, and the doubled table | not checked |
+| `rejoining_node_votes_if_its_missing_blocks_have_no_proof` | it waits 1 s before the restart | accepted; it fails without the fix |
+| `join/site-away-three-seconds` | half of the links, the load and the log | valid, since 2780207e fails it, but **not as strict**: the byte budgets are not halved |
+
 ## Seeds, planted bugs and scenarios
+
+The work on speed followed the runs in this table. It passed 1,200 seeds with the opening of a view, and 3,000 from 4100000 on with the fix of a rejoining node. These were **not run** on it:
+
+- the coalition search, whose moves also lack a partial opening, and the planted bugs beyond a check that their patches apply;
+- `scenarios/watchdog/` on real processes, and the systemd unit under systemd;
+- direct writes of the log on XFS or NFS, or beside a backup;
+- a node with 90 million ids, and four of 13 nodes that return together;
+- the limit on old ids against a cold disk, and the fixes for colluding entry nodes on real processes.
 
 | check | commit | result |
 |---|---|---|
