@@ -3,14 +3,12 @@
 //! Only the entry node applies it. If all nodes charged for what they execute, a hostile node could order
 //! a bank's old requests again and have every node refuse that bank.
 //!
-//! A payee must be able to resolve what its payers have reserved, however old their ids are. So resolutions count
-//! only while many of the bank's have had no effect.
+//! A payee must be able to resolve what its payers have reserved, however old their ids are. So the charge for a
+//! resolution is refunded once it has ended a reservation.
 
 use std::time::Instant;
 
-use dimora_storage::RequestOutcome;
-use dimora_types::{Refusal, Submitter, TransferResult};
-use foldhash::HashMap;
+use dimora_types::{Refusal, TransferResult};
 
 use crate::limit::Limit;
 use crate::token_bucket::TokenBucket;
@@ -18,35 +16,8 @@ use crate::token_bucket::TokenBucket;
 /// While a bank has used none of its limit, about one request per this many items is estimated.
 const SAMPLING_PERIOD: usize = 16;
 
-/// A bank may repeat this many resolutions per second, or find no reservation for them. That is what its limit
-/// allows on a cold disk.
-const INEFFECTIVE_RESOLUTIONS_PER_S: f64 = 400.0;
-
-/// The banks' resolutions that have ended no reservation.
-#[derive(Default)]
-pub struct IneffectiveResolutions(HashMap<Submitter, TokenBucket>);
-
-impl IneffectiveResolutions {
-    /// Takes the first outcome of a request with resolutions that this node has admitted.
-    pub fn record_outcome(&mut self, outcome: &RequestOutcome, now: Instant) {
-        let Some(results) = outcome.outcome.get_results() else {
-            return;
-        };
-        let is_ineffective =
-            |it: &&TransferResult| it.is_duplicate || it.status.as_outcome().is_none();
-        let ineffective_count = results.iter().filter(is_ineffective).count();
-        if ineffective_count > 0 {
-            let rate = INEFFECTIVE_RESOLUTIONS_PER_S;
-            let bucket = self.0.entry(outcome.submitter);
-            let bucket = bucket.or_insert_with(|| TokenBucket::new(rate, rate, now));
-            bucket.charge(ineffective_count as f64, now);
-        }
-    }
-
-    pub fn is_over_limit(&mut self, bank: Submitter, now: Instant) -> bool {
-        (self.0.get_mut(&bank)).is_some_and(|bucket| !bucket.charge(0.0, now).is_zero())
-    }
-}
+/// What a resolution without an effect costs at most, which is a read of a cold disk.
+const COLD_READ_TIME_US: f64 = 150.0;
 
 pub struct OldIdLimit {
     /// In microseconds, with a burst of one second's worth.
@@ -65,23 +36,23 @@ impl OldIdLimit {
         }
     }
 
-    /// Refuses a request with old ids while the limit is used up, and never one without.
+    /// Refuses a request with old ids while the limit is used up, and never one without. Returns the charge.
     pub fn charge_request(
         &mut self,
         item_count: usize,
         estimate_read_time_us: impl FnOnce() -> f64,
         now: Instant,
-    ) -> Result<(), Refusal> {
+    ) -> Result<f64, Refusal> {
         // A bank cannot choose the microsecond in which its request is read.
         let phase = (now - self.created_at).subsec_micros() as usize % SAMPLING_PERIOD;
         let is_unused = self.bucket.used_tokens() <= 0.0;
         if is_unused && phase >= item_count.max(1) {
-            return Ok(());
+            return Ok(0.0);
         }
         let time_us = estimate_read_time_us();
         if time_us <= 0.0 {
             self.bucket.charge(time_us, now);
-            return Ok(());
+            return Ok(0.0);
         }
         let is_allowed = self.bucket.try_take(time_us, now);
         self.limit.set_usage(self.bucket.used_tokens() as usize);
@@ -89,7 +60,15 @@ impl OldIdLimit {
             self.limit.record_hit();
             return Err(Refusal::RateLimited);
         }
-        Ok(())
+        Ok(time_us)
+    }
+
+    /// `results` are the first ones of a request with resolutions, for which the bank was charged `charge_us`.
+    pub fn refund_resolutions(&mut self, charge_us: f64, results: &[TransferResult], now: Instant) {
+        let is_ineffective =
+            |it: &&TransferResult| it.is_duplicate || it.status.as_outcome().is_none();
+        let kept_us = results.iter().filter(is_ineffective).count() as f64 * COLD_READ_TIME_US;
+        self.bucket.charge((kept_us - charge_us).min(0.0), now);
     }
 }
 

@@ -9,14 +9,13 @@
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
-use dimora_types::{Digest, Refusal, SignedRequest, Submitter};
+use dimora_types::{Digest, PublicKey, Refusal, SignedRequest, Submitter};
 use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
 
 use crate::effect::ConnectionId;
 use crate::limit::Limit;
 use crate::limits::ServiceLimits;
-use crate::submission::count_resolutions;
 
 /// A request that got no outcome for this long is refused, and its memory is released.
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -72,11 +71,17 @@ pub struct PendingTable {
     space: PendingSpace,
 }
 
+/// What the member with `key` was charged for the old ids of a request's resolutions.
+pub struct OldIdDeposit {
+    pub key: PublicKey,
+    pub charge_us: f64,
+}
+
 pub struct PendingRequest {
     /// The connections that have submitted the request. They all belong to `submitter`.
     pub waiters: SmallVec<[ConnectionId; 2]>,
     pub admitted_at: Instant,
-    pub has_resolutions: bool,
+    pub deposit: Option<Box<OldIdDeposit>>,
     submitter: Submitter,
     byte_count: usize,
 }
@@ -112,6 +117,7 @@ impl PendingTable {
         &mut self,
         request: &SignedRequest,
         waiter: ConnectionId,
+        deposit: Option<Box<OldIdDeposit>>,
         now: Instant,
     ) -> Result<(), Refusal> {
         let submitter = request.submitter();
@@ -126,7 +132,7 @@ impl PendingTable {
         let pending = PendingRequest {
             waiters: smallvec![waiter],
             admitted_at: now,
-            has_resolutions: count_resolutions(request) > 0,
+            deposit,
             submitter,
             byte_count,
         };

@@ -12,8 +12,7 @@ use crate::effect::{ConnectionId, Effect};
 use crate::environment::{Environment, check_availability};
 use crate::limits::ServiceLimits;
 use crate::member::Member;
-use crate::old_ids::IneffectiveResolutions;
-use crate::pending::{PENDING_TIMEOUT, PendingTable};
+use crate::pending::{OldIdDeposit, PENDING_TIMEOUT, PendingTable};
 use crate::receipts::{CertifiedBlock, Receipts};
 use crate::recent_receipts::RecentReceipts;
 use crate::shard_id::ShardId;
@@ -40,7 +39,6 @@ pub struct ServiceShard {
     /// The open connections that have waited for a request.
     connections: HashSet<ConnectionId>,
     pending: PendingTable,
-    ineffective_resolutions: IneffectiveResolutions,
     recent_receipts: RecentReceipts,
     next_expiry_at: Instant,
     effects: VecDeque<Effect>,
@@ -53,7 +51,6 @@ impl ServiceShard {
             members: HashMap::default(),
             connections: HashSet::default(),
             pending: PendingTable::new(limits),
-            ineffective_resolutions: IneffectiveResolutions::default(),
             recent_receipts: RecentReceipts::new(id, limits.recent_outcomes.clone()),
             next_expiry_at: now + EXPIRY_INTERVAL,
             effects: VecDeque::new(),
@@ -96,14 +93,14 @@ impl ServiceShard {
             pending.waiters.push(origin.connection);
             return Ok(());
         }
-        if count_resolutions(&request) == 0
-            || (self.ineffective_resolutions).is_over_limit(request.submitter(), now)
-        {
-            let estimate = || (env.estimate_read_time_us)(&request);
-            (member.old_ids).charge_request(request.item_count(), estimate, now)?;
-        }
+        let estimate = || (env.estimate_read_time_us)(&request);
+        let charge_us = (member.old_ids).charge_request(request.item_count(), estimate, now)?;
+        let deposit = (charge_us > 0.0 && count_resolutions(&request) > 0).then(|| {
+            let key = origin.key;
+            Box::new(OldIdDeposit { key, charge_us })
+        });
         self.pending
-            .insert_request(&request, origin.connection, now)?;
+            .insert_request(&request, origin.connection, deposit, now)?;
         self.effects.push_back(Effect::Admit(Submission {
             request,
             is_resend,
@@ -193,8 +190,11 @@ impl ServiceShard {
             let Some(request) = self.pending.remove_request(&outcome.request_digest) else {
                 continue;
             };
-            if request.has_resolutions {
-                self.ineffective_resolutions.record_outcome(outcome, now);
+            if let Some(deposit) = &request.deposit
+                && let Some(member) = self.members.get_mut(&deposit.key)
+                && let Some(results) = outcome.outcome.get_results()
+            {
+                (member.old_ids).refund_resolutions(deposit.charge_us, results, now);
             }
             receipt_times.push(now - request.admitted_at);
             for waiter in request.waiters {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimora_types::{
-    BankId, Decision, Operation, Query, Refusal, Resolution, SignedRequest, Submitter, TransferKey,
+    Amount, BankId, Currency, Decision, Operation, Query, Refusal, Resolution, SignedRequest,
+    Submitter, Transfer, TransferKey,
 };
 
 use super::fixture::{Fixture, LEDGER_TIME};
@@ -18,7 +19,6 @@ fn build_key(number: u128) -> TransferKey {
     }
 }
 
-/// No transfer has these keys.
 fn sign_resolutions(fixture: &Fixture, request_index: u128) -> Arc<SignedRequest> {
     let resolutions = (0..500).map(|index| Resolution {
         key: build_key(500 * request_index + index),
@@ -29,22 +29,45 @@ fn sign_resolutions(fixture: &Fixture, request_index: u128) -> Arc<SignedRequest
 }
 
 #[test]
-fn resolutions_count_only_while_many_have_had_no_effect() {
+fn resolutions_count_before_their_outcome_and_stay_charged_without_an_effect() {
     let mut fixture = Fixture::new();
     fixture.read_time_us = 50_000.0;
-    let requests = Vec::from_iter((0..6).map(|index| sign_resolutions(&fixture, index)));
-    for request in &requests[..3] {
-        assert_eq!(fixture.submit_request(request), Ok(()));
-    }
-    fixture.settle_block(&[&requests[0]]);
-    assert_eq!(fixture.submit_request(&requests[3]), Ok(()));
+    let requests = [0, 1].map(|index| sign_resolutions(&fixture, index));
+    assert_eq!(fixture.submit_request(&requests[0]), Ok(()));
     assert_eq!(
-        fixture.submit_request(&requests[4]),
+        fixture.submit_request(&requests[1]),
+        Err(Refusal::RateLimited)
+    );
+    fixture.settle_block(&[&requests[0]]);
+    assert_eq!(
+        fixture.submit_request(&requests[1]),
         Err(Refusal::RateLimited)
     );
     fixture.advance_time(Duration::from_millis(300));
-    for request in &requests[4..] {
-        assert_eq!(fixture.submit_request(request), Ok(()));
+    assert_eq!(fixture.submit_request(&requests[1]), Ok(()));
+}
+
+#[test]
+fn resolutions_that_end_reservations_are_refunded() {
+    let mut fixture = Fixture::new();
+    fixture.read_time_us = 50_000.0;
+    for index in 0..3 {
+        let reservations = (500 * index..500 * (index + 1)).map(|number| Transfer {
+            is_two_phase: true,
+            ..Transfer::new(
+                number.into(),
+                BankId(1),
+                Amount(1),
+                Currency::EUR,
+                LEDGER_TIME,
+            )
+        });
+        let operation = Operation::Transfers(reservations.collect());
+        let request = (fixture.cluster).sign_request(Submitter::Bank(BankId(2)), &operation);
+        fixture.settle_block(&[&request]);
+        let request = sign_resolutions(&fixture, index);
+        assert_eq!(fixture.submit_request(&request), Ok(()));
+        fixture.settle_block(&[&request]);
     }
 }
 
