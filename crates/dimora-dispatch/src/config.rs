@@ -19,7 +19,7 @@ pub struct DispatchConfig {
     pub max_pending_count: usize,
     /// The bank uses one more entry node for each such rate of requests. The default is 200 Mbit/s for
     /// a node with 12 peers, or about 11,000 requests/s of one transfer each. A node also gets the time to
-    /// relay a large request at this rate.
+    /// relay a large request at 1.5 times this rate.
     pub entry_node_bytes_per_s: NonZeroUsize,
 }
 

@@ -58,8 +58,8 @@ impl Dispatcher {
                 pending.held_since = now;
                 pending.move_count += hostile_count;
             }
+            self.remove_holder(sequence, node, now);
         }
-        self.release_movable_requests(node, now);
     }
 
     /// Call it when a request that had no holder has been sent.

@@ -166,7 +166,7 @@ impl Dispatcher {
         let overdue = old.filter(|(sequence, pending)| {
             !pending.holders.is_empty()
                 && now >= self.get_resend_time(**sequence, pending)
-                && (allows_large_sample || !is_large(sequence))
+                && (allows_large_sample || !self.is_resent_alone(**sequence, pending))
                 && !self.resent.contains(sequence)
         });
         // A sample convicts only its first holder, so each entry node of a busy bank gets one.
@@ -202,8 +202,17 @@ impl Dispatcher {
         } else {
             self.config.resend_delay / 2
         };
-        let is_late =
-            now >= self.get_resend_time(sequence, &self.pending[&sequence]) + spread_delay;
+        let pending = &self.pending[&sequence];
+        let resend_time = self.get_resend_time(sequence, pending);
+        let mut spread_time = resend_time + spread_delay;
+        // A large request's relay delay comes out of that time.
+        if !self.get_relay_delay(sequence, pending).is_zero() {
+            let has_followers =
+                self.upload_queue.started.len() > 1 && self.is_resent_alone(sequence, pending);
+            let max_age = self.config.resend_delay * if has_followers { 3 } else { 4 } / 2;
+            spread_time = spread_time.min(resend_time.max(pending.held_since + max_age));
+        }
+        let is_late = now >= spread_time;
         let max_holder_count =
             self.router.weak_quorum + usize::from(self.is_congestion_unconfirmed(now));
         let holder_count = if is_late { max_holder_count } else { 2 };

@@ -32,10 +32,6 @@ pub(crate) struct StartedUpload {
     renewable_until: Duration,
     /// Present until a node has read the request.
     share: Option<WindowShare>,
-    /// See `relay.rs`.
-    pub relay_time: Duration,
-    /// The sum of that over the large requests that were pending when it started.
-    pub earlier_relay_time: Duration,
 }
 
 impl StartedUpload {
@@ -58,8 +54,6 @@ pub(crate) struct UploadQueue {
     pub started: BTreeMap<u64, StartedUpload>,
     /// The last time at which a large request got its receipt, or had its timeout renewed.
     pub progress_at: Duration,
-    /// The sum over `started`.
-    relay_time: Duration,
     /// The last time at which the copy of a large request was ordered instead of the original.
     pub overtaken_at: Option<Duration>,
     /// Oldest first, each with the time of its submission.
@@ -110,11 +104,8 @@ impl UploadQueue {
     }
 
     pub fn remove_started(&mut self, sequence: u64) {
-        if let Some(upload) = self.started.remove(&sequence) {
-            self.relay_time -= upload.relay_time;
-            if let Some(share) = upload.share {
-                self.window.release(share);
-            }
+        if let Some(share) = self.started.remove(&sequence).and_then(|it| it.share) {
+            self.window.release(share);
         }
     }
 }
@@ -141,10 +132,7 @@ impl Dispatcher {
                 renewable_until: now
                     + Duration::from_secs_f64(RENEWED_UPLOAD_COUNT * upload_time_s),
                 share: Some(share),
-                relay_time: self.compute_relay_time(request.encoded_len()),
-                earlier_relay_time: self.upload_queue.relay_time,
             };
-            self.upload_queue.relay_time += upload.relay_time;
             let sequence = self.start_request(request, calls, now);
             self.upload_queue.started.insert(sequence, upload);
         }

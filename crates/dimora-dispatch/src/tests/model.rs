@@ -68,6 +68,8 @@ pub struct Model {
     pub dispatcher: Dispatcher,
     pub modes: Vec<Mode>,
     pub is_stalled: bool,
+    /// Node 0 does not order this request.
+    pub censored_request: Option<Digest>,
     /// From a request's arrival at a correct node to its receipt.
     pub latency: Duration,
     /// The first this many nodes report congestion in their pongs.
@@ -113,6 +115,7 @@ impl Model {
             dispatcher: Dispatcher::new(committee, committee.nodes().collect(), config, 1),
             modes: vec![Mode::Correct; node_count.into()],
             is_stalled: false,
+            censored_request: None,
             latency: LATENCY,
             congested_node_count: 0,
             scheduling_delay: Duration::ZERO,
@@ -324,7 +327,9 @@ impl Model {
                         {
                             *lane = node.min(*lane);
                         }
-                    } else if mode != Mode::Censoring {
+                    } else if mode != Mode::Censoring
+                        && (node, self.censored_request) != (NodeId(0), Some(*digest))
+                    {
                         let execution = (*received_at + delay + self.latency, node);
                         let earliest = self.executions.entry(*digest).or_insert(execution);
                         *earliest = execution.min(*earliest);

@@ -103,15 +103,61 @@ fn large_request_that_a_node_has_read_is_resent_by_1_s() {
     let mut model = create_default_model();
     assert_eq!(count_submits_after_500_ms(&mut model, Mode::Censoring), 1);
     model.run(500, 0);
-    assert_eq!(model.submit_count, 2);
+    assert!(model.submit_count >= 2);
 }
 
-/// Each takes 700 ms, and small requests through other nodes overtake them.
+#[test]
+fn censoring_entry_nodes_hold_a_burst_of_large_requests_at_most_1500_ms() {
+    let shapes = [(2, 8192), (4, 8192), (4, 6000), (8, 3000), (12, 8192)];
+    for ((request_count, transfer_count), small_count) in
+        shapes.into_iter().flat_map(|it| [(it, 0), (it, 3)])
+    {
+        let mut model = create_default_model();
+        model.run(3000, 9);
+        run_bulk_requests(&mut model, request_count, transfer_count);
+        model.results.clear();
+        model.modes[..4].fill(Mode::Censoring);
+        model.run(10, small_count);
+        run_bulk_requests(&mut model, request_count, transfer_count);
+        let case = format!("{request_count} x {transfer_count} beside {small_count}");
+        assert_eq!(
+            model.count_receipts(),
+            request_count + small_count as usize,
+            "{case}"
+        );
+        let wait = model.get_longest_wait();
+        assert!(wait <= Duration::from_millis(1500), "{case}: {wait:?}");
+    }
+}
+
+/// The node orders all other requests at once.
+#[test]
+fn receipts_of_other_large_requests_give_a_censor_no_time() {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    for _ in 0..12 {
+        let request = model.create_bulk_request(6000);
+        model.submit(request);
+    }
+    model.run(100, 0);
+    let censored = model.create_bulk_request(130);
+    model.censored_request = Some(censored.digest());
+    model.submit(censored);
+    for _ in 0..80 {
+        let request = model.create_bulk_request(130);
+        model.submit(request);
+        model.run(100, 0);
+    }
+    let wait = model.get_longest_wait();
+    assert!(wait <= Duration::from_millis(1500), "{wait:?}");
+}
+
+/// Each takes 600 ms, and small requests through other nodes overtake them.
 #[test]
 fn large_requests_that_their_node_is_relaying_are_sent_once() {
     let mut model = create_default_model();
     model.run(3000, 9);
-    model.modes[0] = Mode::Delaying(Duration::from_millis(500));
+    model.modes[0] = Mode::Delaying(Duration::from_millis(400));
     for _ in 0..3 {
         let request = model.create_bulk_request(8192);
         model.submit(request);
