@@ -35,7 +35,9 @@ pub(crate) struct CommitWriter {
     pub file: RecordFile,
     /// The end of the last written commit.
     end: u64,
-    /// The open commit, starting with space for its header.
+    /// The size of the open commit's records that [`Self::write_records`] has written.
+    written_record_bytes: u64,
+    /// Space for the open commit's header, and its other records.
     buffer: Vec<u8>,
 }
 
@@ -45,6 +47,7 @@ impl CommitWriter {
         Self {
             file,
             end: FILE_HEADER_BYTES,
+            written_record_bytes: 0,
             buffer: vec![0; COMMIT_HEADER_BYTES],
         }
     }
@@ -73,8 +76,18 @@ impl CommitWriter {
 
     /// Adds a record to the open commit and returns its offset.
     pub fn add_record<T: BorshSerialize + ?Sized>(&mut self, kind: RecordKind, value: &T) -> u64 {
-        self.file
-            .encode_record(&mut self.buffer, self.end, kind, value)
+        let buffer_offset = self.end + self.written_record_bytes;
+        (self.file).encode_record(&mut self.buffer, buffer_offset, kind, value)
+    }
+
+    /// Writes the buffered records past the page cache, and leaves the commit open.
+    pub fn write_records(&mut self) -> Result<()> {
+        let offset = self.end + COMMIT_HEADER_BYTES as u64 + self.written_record_bytes;
+        let records = &self.buffer[COMMIT_HEADER_BYTES..];
+        self.file.write_uncached_at(offset, records)?;
+        self.written_record_bytes += records.len() as u64;
+        self.buffer.truncate(COMMIT_HEADER_BYTES);
+        Ok(())
     }
 
     /// Writes the open commit. The caller syncs the file before the next call.
@@ -92,7 +105,12 @@ impl CommitWriter {
         sequences: Sequences,
         write: fn(&RecordFile, u64, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let body_bytes = (self.buffer.len() - COMMIT_HEADER_BYTES) as u64;
+        if self.written_record_bytes > 0 {
+            // They are not adjacent to the header.
+            self.write_records()?;
+        }
+        let body_bytes =
+            self.written_record_bytes + (self.buffer.len() - COMMIT_HEADER_BYTES) as u64;
         let (header, mut bytes) = (
             CommitHeader {
                 sequences,
@@ -104,7 +122,8 @@ impl CommitWriter {
             .encode_record(&mut bytes, self.end, RecordKind::CommitHeader, &header);
         self.buffer[..COMMIT_HEADER_BYTES].copy_from_slice(&bytes);
         write(&self.file, self.end, &self.buffer)?;
-        self.end += self.buffer.len() as u64;
+        self.end += COMMIT_HEADER_BYTES as u64 + body_bytes;
+        self.written_record_bytes = 0;
         self.buffer.truncate(COMMIT_HEADER_BYTES);
         Ok(())
     }

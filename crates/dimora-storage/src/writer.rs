@@ -132,7 +132,7 @@ impl LogWriter {
             && !is_final
             && !successor.copy_batches(&self.appender, self.segment_bytes)
         {
-            let file = successor.write_commit(self.sequences)?;
+            let file = successor.write_batches()?;
             self.successor = Some(successor);
             return Ok(Some(self.sync_worker.submit(move || file.sync())));
         }

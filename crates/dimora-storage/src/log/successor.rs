@@ -3,9 +3,10 @@
 //! At a high rate those are tens of megabytes, and votes wait for each group commit. So every group commit
 //! copies a part, while the active segment stays the only one that counts. The file has a temporary name
 //! until it has all of them, so a crash leaves nothing of it.
+//!
+//! All parts form the file's first commit, whose damage a scan never takes for a torn tail.
 
 use super::LogAppender;
-use crate::commit::Sequences;
 use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::record::RecordFile;
@@ -54,9 +55,9 @@ impl Successor {
         true
     }
 
-    /// Writes the open commit. Returns the file, whose sync now spares the publication a long one.
-    pub fn write_commit(&mut self, sequences: Sequences) -> Result<RecordFile> {
-        self.appender.commits.write_uncached_commit(sequences)?;
+    /// Writes the copied batches. Returns the file, whose sync now spares the publication a long one.
+    pub fn write_batches(&mut self) -> Result<RecordFile> {
+        self.appender.commits.write_records()?;
         Ok(self.appender.commits.file.clone())
     }
 

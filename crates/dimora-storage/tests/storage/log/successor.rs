@@ -99,3 +99,35 @@ fn a_power_loss_at_any_step_keeps_every_block_and_the_pending_batches_in_order()
     }
     assert!(interrupted_count >= 10, "{interrupted_count} interruptions");
 }
+
+/// The copies are acked batches, so no damage to them is a torn tail, although no commit follows them.
+#[test]
+fn damage_to_the_last_copied_batches_is_reported() {
+    let script = create_script();
+    for damaged_bytes in [1, 200] {
+        let disk = SimulatedDisk::default();
+        let mut writer = script.open_store(&disk).unwrap().writer;
+        let mut height = 0;
+        while list_files(&disk, ".log.tmp").is_empty() {
+            height += 1;
+            writer.commit(&build_group(&script, height)).unwrap();
+        }
+        while !list_files(&disk, ".log.tmp").is_empty() {
+            writer.commit(&GroupCommit::default()).unwrap();
+        }
+        drop(writer);
+        let name = list_files(&disk, ".log").into_iter().max().unwrap();
+        let bytes = read_file(&disk, &name);
+        let offset = bytes.len() - damaged_bytes;
+        let inverted = Vec::from_iter(bytes[offset..].iter().map(|byte| !byte));
+        let file = disk.open_file(&name).unwrap();
+        file.write_at(offset as u64, &inverted).unwrap();
+
+        let recovered = script.open_store(&disk).unwrap().recovered;
+        assert!(
+            recovered.is_log_damaged,
+            "{} of {PENDING_COUNT} pending batches remain",
+            recovered.pending_batches.len()
+        );
+    }
+}
