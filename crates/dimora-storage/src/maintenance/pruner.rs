@@ -126,8 +126,9 @@ impl Pruner {
         let unreplicated_end = heights.end.min(self.replicated_height.saturating_sub(1));
         let awaits_peers = unreplicated_end > heights.start
             && !self.is_released(self.permission.restrict_to_all_nodes(), unreplicated_end, 0);
-        let awaits_catch_up =
-            heights.end > self.peer_next_height && !self.exceeds_held_limit(excess_segments);
+        let awaits_catch_up = heights.end > self.peer_next_height
+            && !self.exceeds_held_limit(excess_segments)
+            && self.has_space_for_rewrite();
         // Neither a false claim nor a slow rebuild may fill the disk.
         (!awaits_rebuild && !awaits_peers && !awaits_catch_up || self.is_disk_nearly_full())
             && self.is_released(self.permission, heights.end, 0)
@@ -139,6 +140,18 @@ impl Pruner {
             .min((MAX_HELD_BYTES / self.reader.settings.options.segment_bytes) as usize);
         (excess_segments.get(max_count))
             .is_some_and(|it| self.is_released(self.permission, it.end, 0))
+    }
+
+    /// Returns true if all files would fit on the disk a second time. A checkpoint or a merge can fill a smaller
+    /// reserve before the next segment is deleted.
+    fn has_space_for_rewrite(&self) -> bool {
+        let directory = &self.reader.log.directory;
+        let Ok(Some(space)) = directory.disk.get_space() else {
+            return false;
+        };
+        // The first test spares the listing.
+        space.available_bytes >= space.total_bytes / 2
+            || (directory.measure_files(|_| true)).is_ok_and(|bytes| bytes <= space.available_bytes)
     }
 
     fn is_disk_nearly_full(&self) -> bool {

@@ -106,9 +106,13 @@ impl FaultyDisk {
 
     /// At 0 a file can be created but not written.
     pub fn set_available_percent(&self, percent: u64) {
+        self.set_space(percent << 30, 100 << 30);
+    }
+
+    pub fn set_space(&self, available_bytes: u64, total_bytes: u64) {
         self.state.lock().space = Some(DiskSpace {
-            available_bytes: percent << 30,
-            total_bytes: 100 << 30,
+            available_bytes,
+            total_bytes,
         });
     }
 

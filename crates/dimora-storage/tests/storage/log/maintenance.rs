@@ -240,6 +240,28 @@ fn node_keeps_a_bounded_log_for_a_lagging_peer_while_it_has_space() {
     assert_eq!(prune_for_peer(u64::MAX), unheld_height);
 }
 
+/// A checkpoint or a merge can need as much space again as the node's files take.
+#[test]
+fn node_keeps_no_log_for_a_lagging_peer_unless_its_files_fit_twice() {
+    let prune_with_space = |peer_next_height, available_bytes| {
+        let (script, disk) = (Script::new(80), FaultyDisk::default());
+        let cluster = &script.cluster.file;
+        let mut store = Store::open(Arc::new(disk.clone()), cluster, create_options()).unwrap();
+        script.advance_store(&mut store, 80);
+        disk.set_space(available_bytes, available_bytes / 2 * 5);
+        let retention = Retention::Prune {
+            local_segment_count: 2,
+        };
+        let mut maintenance = Maintenance::new(store.reader.clone(), retention).unwrap();
+        maintenance.set_peer_next_height(peer_next_height);
+        while maintenance.process_sealed_segments().unwrap() {}
+        store.reader.get_first_height()
+    };
+    let unheld_height = prune_with_space(u64::MAX, 1 << 30);
+    assert!(prune_with_space(1, 1 << 30) < unheld_height);
+    assert_eq!(prune_with_space(1, 2000), unheld_height);
+}
+
 #[test]
 fn named_node_prunes_wherever_the_peers_logs_start_among_the_released_blocks() {
     let script = Script::new(40);
