@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use dimora_types::{
-    BankId, Block, Fingerprint, FingerprintBatch, HashMany, ItemTag, Operation, RequestKeys,
+    BankId, Block, Fingerprint, FingerprintBatch, HashMany, ItemTag, Operation, Query, RequestKeys,
     RuleVersion, SignedRequest, Transfer, TransferKey,
 };
 
@@ -47,6 +47,38 @@ pub fn list_request_keys(request: &SignedRequest) -> RequestKeys {
         request_digest: request.digest(),
         window_keys: prepared.keys,
         permanent_keys: prepared.permanent_keys,
+    }
+}
+
+/// Returns the keys in the id log that `bank` names in `operation`, which holds no transfers.
+pub fn list_operation_keys(bank: BankId, operation: Operation) -> Vec<TransferKey> {
+    match operation {
+        Operation::Resolve(resolutions) => resolutions.iter().map(|it| it.key).collect(),
+        Operation::Query { query, .. } => list_query_keys(bank, query),
+        // A pin reads only the permanent log.
+        Operation::Pin(_)
+        | Operation::Transfers(_)
+        | Operation::Admin(_)
+        | Operation::RecordEvidence(_)
+        | Operation::SetDetailsKey(_) => Vec::new(),
+    }
+}
+
+fn list_query_keys(bank: BankId, query: Query) -> Vec<TransferKey> {
+    match query {
+        Query::Transfer(key) => vec![key],
+        Query::Transfers(keys) => keys,
+        Query::Guards(lookups) => {
+            let guards = lookups.iter().flat_map(|it| it.checks.list_guards());
+            guards.map(|guard| derive_guard_key(bank, guard)).collect()
+        }
+        Query::Accounts
+        | Query::FindBank(_)
+        | Query::GetBank(_)
+        | Query::AdminSequence
+        | Query::TimeFalls
+        | Query::HasUnguardedIds
+        | Query::DetailsKeys(_) => Vec::new(),
     }
 }
 
@@ -114,6 +146,11 @@ impl PreparedBlock {
             for resolution in resolutions {
                 self.add_item(resolution.key, bank, NO_FINGERPRINT);
             }
+            return;
+        }
+        if request.transfer_count() == 0 && request.operation_count() > 1 {
+            // No item refers to a query's keys. Their probes bring its records into the page cache.
+            (self.keys).extend(list_operation_keys(bank, request.decode_operation()));
             return;
         }
         let is_tagged = self.version >= RuleVersion::V4 && request.reads_replays();

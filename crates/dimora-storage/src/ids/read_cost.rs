@@ -6,7 +6,8 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use dimora_types::{Operation, Query, SignedRequest, Transfer, TransferKey};
+use dimora_ledger::{derive_guard_key, list_operation_keys};
+use dimora_types::{SignedRequest, TransferKey};
 
 use super::key::{IndexKey, get_id_time};
 use super::prepared::IdProber;
@@ -55,50 +56,51 @@ impl IdProber {
         let Some(bank) = request.submitter().as_bank() else {
             return 0.0;
         };
-        let operation_count = request.operation_count();
-        if request.transfer_count() == 0 {
-            let keys = match request.decode_operation() {
-                Operation::Resolve(resolutions) => resolutions.iter().map(|it| it.key).collect(),
-                Operation::Query {
-                    query: Query::Transfer(key),
-                    ..
-                } => vec![key],
-                _ => Vec::new(),
-            };
-            return self.estimate_keys_us(keys.iter().copied(), keys.len(), keys.len());
+        let (transfer_count, operation_count) =
+            (request.transfer_count(), request.operation_count());
+        if transfer_count == 0 {
+            return self.estimate_list_us(&list_operation_keys(bank, request.decode_operation()));
         }
-        let keys = (request.transfer_ids()).map(|id| TransferKey { payer: bank, id });
-        // An undated id has a marker to read too, and a text id has guards.
-        let own_time_us = self.estimate_keys_us(keys, request.transfer_count(), operation_count);
-        if operation_count == request.transfer_count() {
-            return own_time_us;
+        let own_keys = (request.transfer_ids()).map(|id| TransferKey { payer: bank, id });
+        let own_keys = Vec::from_iter(select_sample(own_keys, transfer_count));
+        if operation_count == transfer_count {
+            return self.estimate_sample_us(&own_keys, transfer_count);
         }
-        let get_original_key = |transfer: Transfer| {
-            let (payer, id) = (transfer.payee, transfer.return_of?.original_id);
-            Some(TransferKey { payer, id })
-        };
-        let keys = Vec::from_iter(request.transfers().filter_map(get_original_key));
-        own_time_us + self.estimate_keys_us(keys.iter().copied(), keys.len(), keys.len())
+        let (mut guards, mut original_keys) = (Vec::new(), Vec::new());
+        for transfer in request.transfers() {
+            guards.extend(transfer.repeat_checks.list_guards().copied());
+            original_keys.extend(transfer.return_of.map(|it| TransferKey {
+                payer: transfer.payee,
+                id: it.original_id,
+            }));
+        }
+        // An undated id has a marker to read too.
+        let own_time_us = self.estimate_sample_us(&own_keys, operation_count - guards.len());
+        // A new id can have old guards. Equal payments share one, which is read once.
+        guards.sort_unstable_by_key(|guard| u128::from_le_bytes(guard.key));
+        guards.dedup_by_key(|guard| guard.key);
+        let sampled_guards = select_sample(guards.iter(), guards.len());
+        let guard_keys = Vec::from_iter(sampled_guards.map(|it| derive_guard_key(bank, it)));
+        own_time_us
+            + self.estimate_sample_us(&guard_keys, guards.len())
+            + self.estimate_list_us(&original_keys)
     }
 
-    /// The `key_count` keys cause `lookup_count` lookups together.
-    fn estimate_keys_us(
-        &self,
-        keys: impl Iterator<Item = TransferKey>,
-        key_count: usize,
-        lookup_count: usize,
-    ) -> f64 {
-        if key_count == 0 {
+    fn estimate_list_us(&self, keys: &[TransferKey]) -> f64 {
+        let sample = Vec::from_iter(select_sample(keys.iter().copied(), keys.len()));
+        self.estimate_sample_us(&sample, keys.len())
+    }
+
+    /// `keys` are a sample of keys that cause `lookup_count` lookups together.
+    fn estimate_sample_us(&self, keys: &[TransferKey], lookup_count: usize) -> f64 {
+        if keys.is_empty() {
             return 0.0;
         }
-        let stride = (key_count / SAMPLE_STRIDE).clamp(1, SAMPLE_STRIDE);
-        // A bank must not know which ids are tested.
-        let keys = Vec::from_iter(keys.skip(rand::random_range(0..stride)).step_by(stride));
         let view = &self.view;
         let open_keys = (keys.iter().enumerate())
             .filter(|(_, key)| view.may_have_key(key))
             .map(|(index, key)| (index, IndexKey::compute(&view.hasher, key)));
-        let old_count = view.plan_search(open_keys, None).count_old_keys(&keys);
+        let old_count = view.plan_search(open_keys, None).count_old_keys(keys);
         let random_count = keys
             .iter()
             .filter(|it| get_id_time(it.id).is_none())
@@ -108,4 +110,11 @@ impl IdProber {
         let key_time_us = f64::from(self.state.read_cost.0.load(Ordering::Relaxed)) / 1000.0;
         charged_count * lookups_per_sample * key_time_us
     }
+}
+
+/// `count` is the number of `items`.
+fn select_sample<T>(items: impl Iterator<Item = T>, count: usize) -> impl Iterator<Item = T> {
+    let stride = (count / SAMPLE_STRIDE).clamp(1, SAMPLE_STRIDE);
+    // A bank must not know which ids are tested.
+    items.skip(rand::random_range(0..stride)).step_by(stride)
 }

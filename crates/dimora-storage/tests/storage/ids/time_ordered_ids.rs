@@ -86,12 +86,16 @@ impl Fixture {
         payer: u32,
         ids: &[TransferId],
     ) -> Result<usize, StorageError> {
-        let block = self.build_block(store, payer, ids);
+        self.execute_block(store, &self.build_block(store, payer, ids))
+    }
+
+    /// Returns how many transfers of `block` are no duplicates.
+    fn execute_block(&self, store: &mut Store, block: &Arc<Block>) -> Result<usize, StorageError> {
         store.writer.commit(&GroupCommit {
             blocks: vec![block.clone()],
             ..GroupCommit::default()
         })?;
-        let executed = store.executor.execute(&block)?;
+        let executed = store.executor.execute(block)?;
         store.executor.finish_block()?;
         let count_new = |request: &RequestOutcome| match &*request.outcome.to_outcome() {
             Outcome::Transfers(results) => results.iter().filter(|it| !it.is_duplicate).count(),
@@ -249,6 +253,64 @@ fn admission_estimates_the_old_ids_of_resolutions_returns_and_queries() {
             assert_eq!(time_us > 0.0, is_old, "{operation:?}");
         }
     }
+}
+
+#[test]
+fn lists_of_old_keys_and_old_guards_are_estimated_and_prefetched() {
+    let fixture = Fixture::create(20_000);
+    let store = &mut fixture.open_store().unwrap();
+    let (payer, created_at) = (BankId(1), Timestamp(START_MS));
+    let sign = |operation| (fixture.cluster).sign_request(Submitter::Bank(payer), &operation);
+    let build_checks = |number: u64| RepeatChecks {
+        extra_guards: [Some(Guard::new(&number, &(), GuardMode::AnyOutcome)), None],
+        ..RepeatChecks::NONE
+    };
+    let sign_transfers = |time_ms, guard_numbers: &[u64]| {
+        let ids = build_ids(time_ms..time_ms + guard_numbers.len() as u64);
+        let transfers = ids.iter().zip(guard_numbers).map(|(id, number)| Transfer {
+            repeat_checks: build_checks(*number),
+            ..Transfer::new(*id, BankId(3), Amount(1), Currency::EUR, created_at)
+        });
+        sign(Operation::Transfers(transfers.collect()))
+    };
+    let old_numbers = Vec::from_iter(0..128);
+    let requests = vec![sign_transfers(START_MS, &old_numbers)];
+    let block = Arc::new(fixture.cluster.build_block(None, created_at, requests));
+    fixture.execute_block(store, &block).unwrap();
+    for time_ms in [START_MS + 1000, START_MS + 2000] {
+        let ids = build_ids(time_ms..time_ms + 1);
+        let random_id = u128::from(time_ms).reverse_bits().into();
+        fixture.send_ids(store, 1, &[ids[0], random_id]).unwrap();
+    }
+
+    let preparer = store.executor.get_preparer();
+    let sign_query = |query| {
+        let nonce = Default::default();
+        sign(Operation::Query { nonce, query })
+    };
+    let old_ids = fixture.list_preloaded_ids(1, 3000).into_iter().take(128);
+    let old_keys = Vec::from_iter(old_ids.map(|id| TransferKey { payer, id }));
+    let lookups = old_numbers.iter().map(|number| GuardLookup {
+        created_at,
+        checks: build_checks(*number),
+    });
+    let single_query = sign_query(Query::Transfer(old_keys[0]));
+    let key_time_us = preparer.estimate_read_time_us(&single_query);
+    let estimate_key_count =
+        |request: &SignedRequest| preparer.estimate_read_time_us(request) / key_time_us;
+    for (name, request) in [
+        ("keys", sign_query(Query::Transfers(old_keys))),
+        ("lookups", sign_query(Query::Guards(lookups.collect()))),
+        ("guards", sign_transfers(START_MS + 5000, &old_numbers)),
+    ] {
+        let key_count = estimate_key_count(&request);
+        assert!((64.0..129.0).contains(&key_count), "{name}: {key_count}");
+        assert!(
+            list_request_keys(&request).window_keys.len() >= 128,
+            "{name}"
+        );
+    }
+    assert!(estimate_key_count(&sign_transfers(START_MS + 5000, &[0; 128])) <= 2.0);
 }
 
 #[test]
