@@ -50,12 +50,21 @@ enum Wait {
     TimedOut,
 }
 
+/// A gap that is too short for parallel ranges, and has timed out.
+#[derive(Clone, Copy, Debug)]
+struct ShortGap {
+    requested_height: Height,
+    /// The target height at the timeout. Later blocks arrive live.
+    last_height: Height,
+}
+
 #[derive(Debug)]
 pub struct BlockSync {
     sources: BlockSources,
     sizer: RangeSizer,
     search: ProposalSearch,
     stall: Stall,
+    short_gap: Option<ShortGap>,
     claims: NextBlockClaims,
     /// The executed height, while a later block is delivered.
     executed_height: ConditionTimer<Height>,
@@ -81,6 +90,7 @@ impl BlockSync {
             sizer: RangeSizer::default(),
             search: ProposalSearch::default(),
             stall: Stall::new(node_count),
+            short_gap: None,
             claims: NextBlockClaims::default(),
             executed_height: ConditionTimer::default(),
             waiting_height: 0,
@@ -245,6 +255,30 @@ impl BlockSync {
                 flow_controls,
                 outbox,
             );
+        } else {
+            self.continue_short_gap(local, flow_controls, outbox);
+        }
+    }
+
+    /// Requests the next range of a short gap as soon as the previous one has arrived.
+    fn continue_short_gap(
+        &mut self,
+        local: LocalState,
+        flow_controls: &mut FlowControls,
+        outbox: &mut Outbox,
+    ) {
+        let height = local.delivery().height();
+        let range_length = self.compute_range_length(local);
+        if let Some(gap) = &mut self.short_gap
+            && (gap.requested_height..gap.last_height).contains(&height)
+            && self.sources.get_oldest_range().is_none()
+            && !local.delivery().has_data(height + 1, local.lanes)
+        {
+            let length = range_length.min(gap.last_height - height);
+            let sources = &mut self.sources;
+            let requested =
+                ranges::retry_oldest_range(local, length, 0, sources, flow_controls, outbox);
+            gap.requested_height = requested.unwrap_or(gap.requested_height);
         }
     }
 
@@ -321,7 +355,7 @@ impl BlockSync {
         let is_stalled = earlier_timeout_count > 0 || has_near_gap;
         self.search
             .walk_proposals(local, is_stalled, &mut self.sources, flow_controls, outbox);
-        ranges::retry_oldest_range(
+        let requested_height = ranges::retry_oldest_range(
             local,
             self.compute_range_length(local),
             earlier_timeout_count,
@@ -329,6 +363,12 @@ impl BlockSync {
             flow_controls,
             outbox,
         );
+        if let Some(requested_height) = requested_height.filter(|_| !self.needs_ranges) {
+            self.short_gap = Some(ShortGap {
+                requested_height,
+                last_height: self.target_height,
+            });
+        }
     }
 }
 

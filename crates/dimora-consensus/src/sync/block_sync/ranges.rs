@@ -56,6 +56,7 @@ pub fn request_ranges(
 
 /// Requests the next blocks again, after `timeout_count` earlier timeouts. The first answer may only be slow,
 /// so more than one range would fill the link with copies, which would make the next range time out too.
+/// Returns the last requested height, or `None` if no peer is idle.
 pub fn retry_oldest_range(
     local: LocalState,
     range_length: Height,
@@ -63,24 +64,24 @@ pub fn retry_oldest_range(
     sources: &mut BlockSources,
     flow_controls: &mut FlowControls,
     outbox: &mut Outbox,
-) {
+) -> Option<Height> {
     let first_height = local.delivery().height() + 1;
     // A block without a certificate needs its child.
     let growth_count = timeout_count * u64::from(local.delivery().is_missing(first_height));
     let length = range_length << (2 * growth_count).min(BASE_RANGE_LENGTH.ilog2().into());
     let oldest_range_end = sources.get_oldest_range().map_or(0, |it| it.last_height);
     let last_height = oldest_range_end.max(first_height + length.min(BASE_RANGE_LENGTH) - 1);
-    if let Some(peer) = sources.select_idle_source(local, first_height, flow_controls) {
-        sources.record_retry(peer, flow_controls);
-        send_range_fetch(
-            local,
-            peer,
-            first_height,
-            last_height,
-            flow_controls,
-            outbox,
-        );
-    }
+    let peer = sources.select_idle_source(local, first_height, flow_controls)?;
+    sources.record_retry(peer, flow_controls);
+    send_range_fetch(
+        local,
+        peer,
+        first_height,
+        last_height,
+        flow_controls,
+        outbox,
+    );
+    Some(last_height)
 }
 
 fn send_range_fetch(

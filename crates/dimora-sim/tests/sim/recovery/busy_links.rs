@@ -148,3 +148,28 @@ fn node_with_a_stalled_executor_receives_each_batch_about_once() -> TestResult {
         it.run_for(duration)
     })
 }
+
+/// The gap is too short for parallel ranges, and the restarted peers have its blocks only on disk.
+#[test]
+fn short_gap_of_large_blocks_takes_no_timeout_per_block() -> TestResult {
+    let (node, mut simulation) = (NodeId(3), Simulation::new(SimulationConfig::new(4, 4)));
+    simulation.run_for(from_s(1))?;
+    simulation.crash_node(node, CrashKind::Kill);
+    let end_height = simulation.history().height() + 12;
+    let load = simulation.start_load(Load {
+        size: 200..=200,
+        details_bytes: 3900,
+        ..Load::new(40.0)
+    });
+    assert!(simulation.run_until(from_s(5), |it| it.history().height() >= end_height)?);
+    simulation.stop_load(load);
+    simulation.run_for(from_s(1))?;
+    for peer in [0, 1, 2].map(NodeId) {
+        simulation.restart_node(peer, CrashKind::Kill, from_ms(0));
+    }
+    simulation.run_for(from_ms(200))?;
+    simulation.start_node(node);
+    let has_caught_up = |it: &Simulation| get_block_height(it, node) >= end_height;
+    assert!(simulation.run_until(from_s(1), has_caught_up)?);
+    Ok(())
+}
