@@ -80,6 +80,7 @@ so the [manual](../README.md#documentation) is the authority on what holds. [bug
 - [What a request costs on its way in and out, at 750,000/s](capacity-cost.md)
 - [The backlog of an overload stays in the client](send-window.md)
 - [The longest waits come from queues that are not fair](overload-onset.md)
+- [Busy connections give way on a late thread](busy-connections.md)
 - [One window of bytes for each direction of a client's link](byte-windows.md)
 - [The payer's share pays for the decision](prepaid-resolutions.md)
 

@@ -11,7 +11,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | An era starts again from an old cluster file | No fix exists (`resumption.md`) | `era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` |
 | A false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
 | A disk turns slow before a late proposal (P4); a silent successor withholds its view change beside a round trip of 9 s (P3) | Holding the backups for unproposed batches too fixed the first, and broke P3 on slow disks (`watchdog-cooldown-gaps.md`) | `voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary`, `silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time` |
-| The onset of an overload | `two-controllers.md`, `send-window.md`, `overload-onset.md` | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks` |
+| The onset of an overload | Small banks wait 1.2 s, as before the work on speed (`busy-connections.md`, `overload-onset.md`) | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks` |
 | A flapping quorum; banks that return with a backlog | 13 machines at 250,000/s wait 10.5 and 18.6 s, since a period settles less than it is offered (`bugs/backlog-held-after-an-outage.md`, `quorum-baseline.md`). The simulated return needs 2.7 s of execution beside new load | `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
@@ -69,9 +69,10 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A pause beside a restart after slow syncs (P4) | Not attempted (`bugs/pause-beside-a-restart.md`) | `voter_that_pauses_beside_a_restart_after_slow_syncs_replaces_no_primary` |
 | A frozen primary in the cooldown costs 5.7 s | The price of P4 (`bugs/pause-and-catch-up-in-the-cooldown.md`) | `primary_that_stays_paused_in_the_cooldown_delays_no_bank_by_5_s` |
 | A slow executor in a minimal quorum sets the drain's rate | **Worse than 2780207e**: 7.5 s against 5.0, in one run each (`quorum-baseline.md`) | **none** |
-| Small banks beside requests near 2 MB | `overload/large-requests` met its limits of 1 s and 5% of copies in one run of three (`bugs/large-requests-ordered-twice.md`). The simulator's test passes | **none** |
+| Requests near 2 MB: small banks wait 1.16 s, and 5.6% are copies | A longer wait for their relay let censors hold them for up to 6.7 s (`bugs/large-requests-resent-while-relayed.md`). The simulator has exactly the limit of 5.0%, so any change can flip the test | `large_requests_on_links_with_spare_capacity_are_ordered_once` |
+| An overload on links of 16 Mbit/s | The initial admission window is 0.9 s of the lane. All banks wait 2 to 4 s, against 2.1 to 2.8 s in one run of 2780207e | **none** |
 | 3% of loss without BBR on the nodes | More stripes and more entry nodes left a p99 of 4.6 s or more (`lossy-links.md`). `loss/three-percent-without-bbr` fails | **none** |
-| Dozens of banks fill the pending table in a stall; old ids in a hostile lane or in reads of guards | `bugs/few-banks-fill-the-pending-table.md`, `bugs/uncharged-old-ids.md` | **none** |
+| Dozens of banks fill the pending table in a stall; old ids in a hostile lane or only in the permanent log | `bugs/few-banks-fill-the-pending-table.md`, `bugs/uncharged-old-ids.md`, `bugs/key-lists-bypass-old-id-limit.md` | **none** |
 | The targets for processor time without AVX-512 | `capacity-cost.md`, `execution-cost.md`. `performance/cost-*` and `capacity-*-nodes` fail there | **none** |
 | Reads make payments fail | A refusal of their own kind lowered it from 17 to 40% to 1 to 13% (`bugs/limit-on-one-kind-blocks-all-requests.md`) | `reads_that_overload_the_nodes_before_their_limit_applies_fail_no_payment` |
 | Slower than 0.3.0: returns, decisions, XML imports, and a block of many expiries | `stated-originals.md`, `execution-cost.md` | **none** |
@@ -80,15 +81,12 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 
 ### Found by the testers of the work on speed
 
-All were shown on real processes with a control, and all are worse than 2780207e.
+Both were shown on real processes with a control. The testers' other finds are fixed, and **no further tester has tried those fixes**.
 
 | finding | cause | test |
 |---|---|---|
-| Two full hostile lanes of 7 on one saturated link make banks wait 12.6 to 14.4 s in three runs, and 26 s in a longer one, against 3.0 to 3.4 s | The allowance for jitter and the new baseline hid the queue. The first is fixed in the simulator (`bugs/jitter-hides-hostile-lanes.md`); that run was not repeated. At 64 Mbit/s the simulator still waits 4.9 s | **none** |
-| One slow peer makes a pruning node fill a disk of 150 MiB and exit, in both of two runs | It keeps segments for that peer until 15% is free, and the next checkpoint or merge probably needs more. Not shown at production sizes | **none** |
-| One bank's queries of 128 old transfers raise the others' p99 from 60 ms to 1.4 and 3.9 s | The limit on old ids does not count that query | **none** |
-| Censoring entry nodes hold concurrent requests of 1 MB for 2.5 to 2.7 s, against 0.9 to 1.0 s | A move restarts their time for a relay before it selects them | **none** |
-| A gap of 14 large blocks takes 5.4 to 7.1 s, against 2.4 to 3.5 s | Each retry fetches one block, and waits for a new timeout | **none** |
+| Two full hostile lanes of 7 on one link of 600 Mbit/s made banks wait 12.6 to 15.0 s in five runs of 4fc48404, and 26 s in a longer one. 2780207e waited 3.0 to 3.4 s | **Not explained.** Another model ran the same binary and script, and got 4.3 to 4.7 s in four runs. With `bugs/jitter-hides-hostile-lanes.md` fixed it got 3.0 to 3.3 s in five. At 1,000 Mbit/s, 4fc48404 waited 6.7 to 8.2 s and 2780207e 5.1 to 7.4 s; that was not run again. At 64 Mbit/s the simulator still waits 4.9 s | **none** |
+| In an overload on links of 12 Mbit/s, one bank's requests of 4,000 invented resolutions halve the others' shares: 950 to 1,310 settle, against 2,320 to 2,970 without it and 1,900 to 2,790 on 2780207e | Not confirmed. A resolution now weighs an eighth of what it did, and a request of any size passes a window that is not full. Large requests of transfers were not run | **none** |
 
 ### Leads that nobody has run
 
@@ -105,7 +103,7 @@ All were shown on real processes with a control, and all are worse than 2780207e
 - A lane's rate has a ceiling of 131,072 operations/s even while no work queues (C30).
 - While syncs take over 1 s, the rules of P3 count an accepted proposal as ordered, and `deadline` bounds its commit. In a slow cluster a block's 5 s count from when a voter held its digest (C23).
 - After an upgrade under a ledger time that is ahead, transfers with an expiry fail although the clocks are right again (C24).
-- A request of over 16 KiB that a node has read is resent by 1 s, not 500 ms (K6). So is any request while all receipts are slow, which a hostile entry node can feign.
+- A request of over 16 KiB that a node has read is resent by 1.25 s, not 500 ms (K6). Any request is resent by 1 s while all receipts are slow. Entry nodes that feigned that and then censored cost 1.25 to 1.51 s, against 0.8 s before and a bound of 1.5 s.
 - For 2 s after an outage, late certificates lower no lane's limit.
 
 The work on speed, joining and resumption changed these. A model that wrote none of it listed them.
@@ -217,6 +215,8 @@ Each was judged by a model that did not write the change. The other checks that 
 | all seeds of the simulator | their workload draws extra guards, so the regression seeds run other histories than those that failed | not checked |
 | `held_lanes.rs`; `collusion.rs` | stricter: the first counts 5 s later, and three limits fell from 2 s | not checked |
 | the test of the acks' rate in a stall; `only_the_own_lane_counts_against_the_budget` | they follow the new share of a half, and the doubled table | not checked |
+| `overload/one-payee`, which is new | its banks retry, since its first form passed on 2780207e. **Its limit rose** from a guessed 3 s to 5 s after runs of 3.5 and 2.6 s; 2780207e waits 12.8 s | not checked |
+| `each_resolution_counts_against_the_share_of_execution` | one operation per resolution instead of eight | not checked |
 | `rejoining_node_votes_if_its_missing_blocks_have_no_proof` | it waits 1 s before the restart | accepted; it fails without the fix |
 | `join/site-away-three-seconds` | half of the links, the load and the log | valid, since 2780207e fails it, but **not as strict**: the byte budgets are not halved |
 
@@ -228,7 +228,7 @@ The work on speed followed the runs in this table. It passed 1,200 seeds with th
 - `scenarios/watchdog/` on real processes, and the systemd unit under systemd;
 - direct writes of the log on XFS or NFS, or beside a backup;
 - a node with 90 million ids, and four of 13 nodes that return together;
-- the limit on old ids against a cold disk, and the fixes for colluding entry nodes on real processes.
+- the fixes for colluding entry nodes on real processes, `join/*away-three-seconds` after the last changes of the catch-up, and the cost of charging old guards.
 
 | check | commit | result |
 |---|---|---|
