@@ -4,7 +4,7 @@
 use dimora_sim::adversary::BehaviorSpec;
 use dimora_sim::adversary::coalition::{Strategy, Tactic};
 use dimora_sim::{Fault, Load, RealBanks, Simulation};
-use dimora_types::NodeId;
+use dimora_types::{BankId, NodeId};
 
 use super::overload::check_small_banks;
 use crate::load::real_clients::fixture::*;
@@ -167,4 +167,33 @@ fn pause_of_all_nodes_does_not_limit_the_load_after_it() -> TestResult {
         "{receipts_per_s} of {transfers_per_s} transfers/s settle"
     );
     Ok(())
+}
+
+/// Correct banks keep their backlog in their clients, so a node's queue is often empty. A request of any size then passes.
+#[test]
+#[should_panic(expected = "large requests take")]
+fn large_requests_of_one_bank_take_at_most_two_shares_of_an_overload() {
+    const BANK_COUNT: u32 = 20;
+    let mut simulation = start_banks_without_retries();
+    simulation.start_load(Load {
+        payers: Some(2..=BANK_COUNT),
+        ..Load::new((2 * CAPACITY_PER_S).into())
+    });
+    simulation.run_for(from_s(2)).unwrap();
+    let first_block_index = simulation.history().blocks().count();
+    simulation.start_load(Load {
+        payers: Some(1..=1),
+        size: 400..=400,
+        ..Load::new(10.0)
+    });
+    simulation.run_for(from_s(8)).unwrap();
+    let count_transfers = |bank| -> usize {
+        let blocks = simulation.history().blocks().skip(first_block_index);
+        let requests = blocks.flat_map(|it| it.requests());
+        let own_requests = requests.filter(|it| it.submitter().as_bank() == Some(BankId(bank)));
+        own_requests.map(|it| it.transfer_count()).sum()
+    };
+    let other_count: usize = (2..=BANK_COUNT).map(count_transfers).sum();
+    let shares = count_transfers(1) as f64 * f64::from(BANK_COUNT - 1) / other_count as f64;
+    assert!(shares <= 2.0, "large requests take {shares:.1} shares");
 }
