@@ -10,8 +10,11 @@ use crate::transfer_view::TransferView;
 use crate::varint::build_decode_error;
 
 /// A return or a pin reads a record, which may be on disk, whereas a filter answers for a new id.
-/// A resolution counts as a transfer, since the limit on old ids covers both alike.
 const RECORD_READ_OPERATION_COUNT: usize = 8;
+
+/// This many resolutions of a request count as transfers, which covers a gateway's batches. The others count as
+/// reads, since a request is admitted whole and may name no reservation at all.
+const MAX_UNWEIGHTED_RESOLUTION_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct ItemCounts {
@@ -33,7 +36,10 @@ pub(crate) fn validate_operation(bytes: &[u8]) -> io::Result<ItemCounts> {
 /// `operation` holds no transfers. Its first read costs less than the request's signature.
 fn count_items(operation: &Operation) -> ItemCounts {
     let (resolution_count, read_count) = match operation {
-        Operation::Resolve(resolutions) => (resolutions.len(), 0),
+        Operation::Resolve(items) => (
+            items.len(),
+            (items.len() + 1).saturating_sub(MAX_UNWEIGHTED_RESOLUTION_COUNT),
+        ),
         Operation::Pin(request) => (0, request.start.iter().chain(&request.end).count()),
         Operation::Query {
             query: Query::Guards(lookups),
@@ -47,7 +53,7 @@ fn count_items(operation: &Operation) -> ItemCounts {
     };
     ItemCounts {
         resolution_count: resolution_count as u16,
-        extra_operation_count: (resolution_count.saturating_sub(1)
+        extra_operation_count: (resolution_count.clamp(1, MAX_UNWEIGHTED_RESOLUTION_COUNT) - 1
             + RECORD_READ_OPERATION_COUNT * read_count.saturating_sub(1))
             as u32,
         has_version_4_fields: match operation {

@@ -145,7 +145,7 @@ fn payer_is_charged_for_the_resolution_and_the_payee_is_not() {
     let counts = [1, 2, PAYEE].map(|bank| banks.iter().filter(|it| **it == bank).count());
     assert!(counts[1].abs_diff(counts[2]) <= 1, "{counts:?}");
     // The reservations count as 80 requests. As 40, they would leave each bank 50.
-    assert!(counts[0] < 20, "{counts:?}");
+    assert!((10..=14).contains(&counts[0]), "{counts:?}");
 }
 
 #[test]

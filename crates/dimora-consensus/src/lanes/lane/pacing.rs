@@ -173,6 +173,9 @@ mod tests {
         });
         let batch = Batch::new(NodeId(0), Tip::GENESIS, Timestamp(0), requests.to_vec());
         let batch = Arc::new(Signed::sign(batch, NodeId(0), &key, &cluster_id));
-        assert_eq!(Load::from_iter([&batch]).operation_count, 8192 + 3);
+        assert_eq!(
+            Load::from_iter([&batch]).operation_count,
+            128 + 8 * (8192 - 128) + 3
+        );
     }
 }
