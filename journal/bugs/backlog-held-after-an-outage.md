@@ -21,6 +21,12 @@ Longest waits of 4 nodes at 130,000/s on 16 shared cores, one run each, cumulati
 The mean rate showed no gain, and was dropped. The small start stays for the client's model, where 12,000 requests take 13,900 sends instead of 28,300. We first took the client's windows for the whole cause; they only followed the node's refusals.
 
 **Cost.** `Overloaded` comes up to 3 s later after a stall. Up to 150 ms of admitted requests can wait first in, first out, until a verifier falls behind.
+`overload/threefold-single` shows that, in three alternating runs on a quiet host before and after the node's bound:
+
+| | median of all requests, ms | small banks' longest wait, s | settled/s |
+|---|---|---|---|
+| before | 699, 480, 459 | 4.5, 2.4, 2.6 | 34,800, 47,900, 45,600 |
+| after | 722, 790, 704 | 2.7, 3.0, 3.0 | 47,200, 47,800, 48,400 |
 
 **What remains.** Before the last row, 13 machines at 250,000/s gave 10.5 and 18.6 s. A period settles 1.3 to 1.45 of its 1.5 million, and fair shares put the shortfall on the largest bank.
 4% of the ordered requests are copies, and 6 to 8% on one host with real packets. A node refuses with `no_quorum` even what its lane has, and some of those resends probably reach the far side before the batch does. A node could keep such requests pending instead; that was not built.
