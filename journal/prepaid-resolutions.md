@@ -60,7 +60,7 @@ Through gateways, all 12,000 instant payments settled with the node's credit alo
 
 ## Left
 
-- Only the first 128 resolutions of a request count as one operation. With all of them so, a model that tested slow links had 76 to 89 requests of 4,000 invented resolutions ordered, against about 50, which halved the other banks' shares.
+- Only the first 128 resolutions of a request count as one operation. With all of them so, a model that tested slow links had 76 to 89 requests of 4,000 invented resolutions ordered, against about 50, which halved the other banks' shares. With the weight it was 66 against 48, in one run.
   The cause remains: a request of any size passes whenever the queue is empty. Large requests of transfers take 8 shares in the simulator (`large_requests_of_one_bank_take_at_most_two_shares_of_an_overload`, expected to fail).
   Holding them back needs evidence of an overload that their own admission does not cause, or it would slow every import.
 - A request with over about 450 decisions waits behind the bank's large uploads in the client.
