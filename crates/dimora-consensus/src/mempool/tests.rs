@@ -1,6 +1,6 @@
 use dimora_types::{
-    BankId, Cut, InstanceId, InstanceView, Operation, Proposal, Query, RuleVersion, Submitter,
-    Timestamp, Tip,
+    BankId, Cut, Decision, InstanceId, InstanceView, Operation, Proposal, Query, Resolution,
+    RuleVersion, Submitter, Timestamp, Tip, TransferKey,
 };
 
 use super::*;
@@ -96,6 +96,34 @@ fn resend_gets_a_copy_unless_its_batch_is_certified_in_time() {
         fixture
             .mempool
             .release_held_resends(&fixture.env, &fixture.lanes);
+        assert_eq!(fixture.seal_batch(), copy_count);
+    }
+}
+
+#[test]
+fn resend_of_a_large_stored_request_is_held_for_1_ms_per_kb() {
+    let mut fixture = Fixture::new();
+    let resolution = Resolution {
+        key: TransferKey {
+            payer: BankId(2),
+            id: 7.into(),
+        },
+        decision: Decision::Accept,
+        created_at: Timestamp(0),
+    };
+    let request = SignedRequest::sign(
+        fixture.env.committee.era_id(),
+        Submitter::Bank(BankId(1)),
+        &fixture.env.key,
+        &Operation::Resolve(vec![resolution; 4000]),
+    );
+    let request = Arc::new(request.unwrap());
+    let hold_ms = request.encoded_len() as u64 / 1000;
+    fixture.store_foreign_batch(vec![request.clone()]);
+    fixture.admit_request(request, true);
+    for (elapsed_ms, copy_count) in [(hold_ms - 1, 0), (1, 1)] {
+        fixture.env.now.uptime += std::time::Duration::from_millis(elapsed_ms);
+        (fixture.mempool).release_held_resends(&fixture.env, &fixture.lanes);
         assert_eq!(fixture.seal_batch(), copy_count);
     }
 }

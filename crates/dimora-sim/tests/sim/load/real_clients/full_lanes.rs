@@ -54,20 +54,31 @@ fn correct_lanes_do_not_give_way_to_hostile_ones_when_the_syncs_slow_down() -> T
     Ok(())
 }
 
-/// Their large batches interrupt the certificates, which must not pass for jitter.
-#[test]
-fn hostile_lanes_that_fill_the_downlinks_delay_no_real_client_beyond_the_bound() -> TestResult {
+fn check_attack_on_downlinks(downlink_bytes_per_s: f64) -> TestResult {
     for seed in 1..=3 {
         let (mut simulation, _) = start_attack(seed, 2_000_000_000)?;
         for node in simulation.get_correct_nodes() {
-            let bytes_per_s = 10e6 / f64::from(SCALE);
+            let bytes_per_s = downlink_bytes_per_s / f64::from(SCALE);
             simulation.start_fault(Fault::SlowDownlink { node, bytes_per_s });
         }
         simulation.run_for(from_s(5))?;
         let start = simulation.now();
         simulation.run_for(from_s(15))?;
         let wait = simulation.get_longest_wait_since(start);
-        assert!(wait <= from_ms(4200), "seed {seed}: {wait:?}");
+        assert!(wait <= from_ms(4200), "seed {seed}: a bank waits {wait:?}");
     }
     Ok(())
+}
+
+/// Their large batches interrupt the certificates, which must not pass for jitter.
+#[test]
+fn hostile_lanes_that_fill_the_downlinks_delay_no_real_client_beyond_the_bound() -> TestResult {
+    check_attack_on_downlinks(10e6)
+}
+
+/// Known issue: a bank waits up to 4.9 s.
+#[test]
+#[should_panic(expected = "a bank waits")]
+fn hostile_lanes_on_downlinks_of_64_mbit_delay_no_real_client_beyond_the_bound() {
+    check_attack_on_downlinks(8e6).unwrap();
 }
