@@ -148,8 +148,9 @@ impl AdmissionWindow {
 
     /// Returns the part of a delay that the recent gaps between certificates explain. A standing queue
     /// delivers them evenly, whereas slow syncs and late threads interrupt them at any load.
+    /// On full links, large batches do too.
     pub fn get_jitter(&self) -> Duration {
-        self.longest_gap.min(MAX_JITTER)
+        self.longest_gap.min(MAX_JITTER) * u32::from(!self.route.has_link_queue())
     }
 
     /// Call it at each tick.

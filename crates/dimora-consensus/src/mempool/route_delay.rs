@@ -72,7 +72,16 @@ impl RouteDelay {
     }
 
     pub fn get_baseline(&self) -> Duration {
-        (self.min_delay.unwrap_or(MAX_BASELINE)).max(self.expected_time.recent)
+        let expected = self.expected_time;
+        let quorum_time = match expected.has_link_queue && expected.recent <= MAX_BASELINE {
+            true => expected.long_term,
+            false => expected.recent,
+        };
+        self.min_delay.unwrap_or(MAX_BASELINE).max(quorum_time)
+    }
+
+    pub fn has_link_queue(&self) -> bool {
+        self.expected_time.has_link_queue
     }
 
     pub fn get_target(&self) -> Duration {

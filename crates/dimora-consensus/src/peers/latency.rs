@@ -18,6 +18,8 @@ pub struct CertificationTime {
     pub recent: Duration,
     /// By those of the last minutes.
     pub long_term: Duration,
+    /// Set while messages wait on most links. `recent` may then include that queue.
+    pub has_link_queue: bool,
 }
 
 impl Peers {
@@ -129,6 +131,7 @@ impl Peers {
         CertificationTime {
             recent: estimate_time(|peer| peer.round_trip.get_baseline()),
             long_term: estimate_time(|peer| peer.long_term_round_trip.get_baseline()),
+            has_link_queue: self.queues.has_shared_queue(),
         }
     }
 }

@@ -80,6 +80,10 @@ impl LinkQueues {
         !self.congested_for.is_zero()
     }
 
+    pub fn has_shared_queue(&self) -> bool {
+        self.is_congested() || !self.delay.is_zero()
+    }
+
     /// Returns how much longer a message or an answer may take before it is fetched or repeated.
     pub fn get_allowance(&self) -> Duration {
         self.delay * 2
@@ -92,8 +96,7 @@ impl LinkQueues {
 
     /// Returns the least time between two vote vectors on a link whose own queue is `link_delay`.
     pub fn get_vote_interval(&self, link_delay: Duration) -> Duration {
-        let has_shared_queue = self.is_congested() || !self.delay.is_zero();
-        (link_delay / PACING_DIVISOR).min(MAX_PACING_DELAY) * u32::from(has_shared_queue)
+        (link_delay / PACING_DIVISOR).min(MAX_PACING_DELAY) * u32::from(self.has_shared_queue())
     }
 
     /// Returns how much longer group commits wait, so that fewer vote vectors, proposals and batches

@@ -40,6 +40,7 @@ impl Model {
         model.window.set_expected_time(CertificationTime {
             recent: ROUTE_DELAY,
             long_term: ROUTE_DELAY,
+            has_link_queue: false,
         });
         model.run(1.0);
         model
@@ -188,4 +189,21 @@ fn paced_lane_admits_its_share_of_the_target_delay_less_its_debt() {
     }
     window.set_share(None);
     assert!(window.is_delay_sudden());
+}
+
+#[test]
+fn queue_on_the_links_counts_neither_as_route_nor_as_jitter() {
+    let mut model = Model::new();
+    model
+        .window
+        .classify_delay(model.now + Duration::from_secs(1));
+    for (has_link_queue, expected_ms) in [(false, [270, 200]), (true, [80, 0])] {
+        model.window.set_expected_time(CertificationTime {
+            recent: Duration::from_millis(270),
+            long_term: ROUTE_DELAY,
+            has_link_queue,
+        });
+        let delays = [model.window.get_baseline(), model.window.get_jitter()];
+        assert_eq!(delays.map(|it| it.as_millis()), expected_ms);
+    }
 }
