@@ -29,6 +29,7 @@ impl Dispatcher {
         let timeout = self.config.resend_delay / 2
             + health.send_window.get_round_trip()
             + health.send_window.estimate_upload_time()
+            + health.resolution_window.estimate_upload_time()
             + self.router.scheduling_delay.estimate_round_trip_delay();
         let is_uploading = health.pings.list_sequences().next().is_some();
         !is_uploading && (health.suspected_at).is_some_and(|time| now >= time + timeout)
