@@ -7,7 +7,7 @@
 **Fix.** After 500 ms of slow receipts, the resend delay is twice the latency, up to 1 s (`resend_delay.rs`). A hostile node can feign that, so the bound is what leaves a sample and a move within 1.5 s.
 A node that a bank has left is probed after 5 to 10 s, and four times later each further time (`router/demotion.rs`).
 
-**What failed.** Counting large requests as slow receipts delayed the detection of a slow uplink. Counting samples that skip older requests gave colluders 1.7 s instead of 1.15. Counting no samples at all kept a bank at 550 ms from adapting, since all of its requests are samples.
+**What failed.** With a second node before the other three, a model that feigned slowness on real processes had a bank wait 1.51 s. A bound of 925 ms did not help. Counting large requests as slow receipts delayed the detection of a slow uplink. Counting samples that skip older requests gave colluders 1.7 s instead of 1.15. Counting no samples at all kept a bank at 550 ms from adapting, since all of its requests are samples.
 
 **Gain and cost.** The next run held 750,000/s for 45 s without copies, with other changes too. A hostile entry node can delay a bank by up to 1 s instead of 500 ms until a probe finds it. A censor that answers probes gets three or four more turns in the first ten minutes.
 

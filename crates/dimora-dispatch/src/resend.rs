@@ -193,7 +193,11 @@ impl Dispatcher {
         }
         // Requests outside the window move only after the sample's receipt, one round trip later, so
         // the few banks that have some do not wait. A missing standby connection costs as much, and a long resend delay leaves less.
-        let spread_delay = if self.pending.len() > RESEND_WINDOW {
+        // An entry node can feign a slow cluster by itself, which uses up all of that time.
+        let is_uncorroborated = self.first_resend_delay == self.check_delay
+            && self.check_delay == 2 * self.config.resend_delay
+            && !self.router.is_overloaded(now);
+        let spread_delay = if self.pending.len() > RESEND_WINDOW || is_uncorroborated {
             Duration::ZERO
         } else if self.router.has_standby_connections(now)
             && self.first_resend_delay <= self.config.resend_delay
