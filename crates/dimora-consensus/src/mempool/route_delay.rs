@@ -21,6 +21,10 @@ const BASELINE_RISE_DIVISOR: u32 = 100;
 /// A standing queue cannot raise the baseline beyond this.
 const MAX_BASELINE: Duration = Duration::from_millis(300);
 
+/// An echo waits for up to this long for an announcement. A round trip that has recently grown by more
+/// may include a queue that is still too short to be detected.
+const MAX_ECHO_WAIT: Duration = Duration::from_millis(50);
+
 /// A delay that has been late for this multiple of itself, although the window is minimal, is no queue.
 const MAX_LATE_MULTIPLE: u32 = 10;
 
@@ -73,10 +77,11 @@ impl RouteDelay {
 
     pub fn get_baseline(&self) -> Duration {
         let expected = self.expected_time;
-        let quorum_time = match expected.has_link_queue && expected.recent <= MAX_BASELINE {
-            true => expected.long_term,
-            false => expected.recent,
-        };
+        if expected.recent > MAX_BASELINE {
+            return expected.recent;
+        }
+        let margin = MAX_ECHO_WAIT * u32::from(!expected.has_link_queue);
+        let quorum_time = expected.recent.min(expected.long_term + margin);
         self.min_delay.unwrap_or(MAX_BASELINE).max(quorum_time)
     }
 

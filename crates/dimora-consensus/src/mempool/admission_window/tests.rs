@@ -197,7 +197,7 @@ fn queue_on_the_links_counts_neither_as_route_nor_as_jitter() {
     model
         .window
         .classify_delay(model.now + Duration::from_secs(1));
-    for (has_link_queue, expected_ms) in [(false, [270, 200]), (true, [80, 0])] {
+    for (has_link_queue, expected_ms) in [(false, [130, 200]), (true, [80, 0])] {
         model.window.set_expected_time(CertificationTime {
             recent: Duration::from_millis(270),
             long_term: ROUTE_DELAY,
