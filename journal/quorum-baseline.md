@@ -51,6 +51,9 @@ With `--packets`, 4 nodes at 160,000/s lose their quorum for 3 s in every 6, twi
 
 The seconds after a healing settle 30,000, 170,000 and 580,000. A new connection takes about 0.4 s, and its slow start 0.6 s more for the lost 6 MB. Through the testbed's relay the same load waits 5.2 s.
 
+The baseline exceeds the quorum's least round trip of minutes by at most 50 ms, unless the route is over 300 ms long. Otherwise a growing queue on an uplink would raise it.
+`overload/one-payee.toml` waits 3.7 to 5.4 s with that bound (six runs), 3.0 to 9.3 s without it (ten), and 3.5 to 9.7 s with neither the quorum's baseline, the jitter nor the faster limit (seven). So its gain is within the noise.
+
 ## Large requests
 
 [Their batches were fetched while still in transit](bugs/large-requests-ordered-twice.md). Letting small requests pass a window that one large batch fills gained nothing: 1.0 to 1.1 s against 0.8 to 1.0, and two simulated cases on slow executors failed. It was not committed.
