@@ -11,7 +11,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | An era starts again from an old cluster file | No fix exists (`resumption.md`) | `era_does_not_start_again_if_the_operators_have_lost_their_cluster_file_too` |
 | A false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
 | A disk turns slow before a late proposal (P4); a silent successor withholds its view change beside a round trip of 9 s (P3) | Holding the backups for unproposed batches too fixed the first, and broke P3 on slow disks (`watchdog-cooldown-gaps.md`) | `voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary`, `silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time` |
-| The onset of an overload | Small banks wait 1.2 s, as before the work on speed (`busy-connections.md`, `overload-onset.md`) | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks` |
+| The onset of an overload | Small banks wait 1.2 s at twice the capacity, as before the work on speed (`busy-connections.md`, `overload-onset.md`). `overload/threefold-single` fails with 2.7 to 3.0 s, and its median rose from about 480 to 720 ms (`bugs/backlog-held-after-an-outage.md`) | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks` |
 | A flapping quorum; banks that return with a backlog | 13 machines at 250,000/s wait 10.5 and 18.6 s, since a period settles less than it is offered (`bugs/backlog-held-after-an-outage.md`, `quorum-baseline.md`). The simulated return needs 2.7 s of execution beside new load | `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
@@ -70,7 +70,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A frozen primary in the cooldown costs 5.7 s | The price of P4 (`bugs/pause-and-catch-up-in-the-cooldown.md`) | `primary_that_stays_paused_in_the_cooldown_delays_no_bank_by_5_s` |
 | A slow executor in a minimal quorum sets the drain's rate | **Worse than 2780207e**: 7.5 s against 5.0, in one run each (`quorum-baseline.md`) | **none** |
 | Requests near 2 MB: small banks wait 1.16 s, and 5.6% are copies | A longer wait for their relay let censors hold them for up to 6.7 s (`bugs/large-requests-resent-while-relayed.md`). The simulator has exactly the limit of 5.0%, so any change can flip the test | `large_requests_on_links_with_spare_capacity_are_ordered_once` |
-| An overload on links of 16 Mbit/s | The initial admission window is 0.9 s of the lane. All banks wait 2 to 4 s, against 2.1 to 2.8 s in one run of 2780207e | **none** |
+| An overload on links of 16 Mbit/s | The initial admission window is 0.9 s of the lane, and stays while certificates are late. Not traced. `overload/one-payee` exceeds its 5 s in one run of six (`quorum-baseline.md`) | **none** |
 | 3% of loss without BBR on the nodes | More stripes and more entry nodes left a p99 of 4.6 s or more (`lossy-links.md`). `loss/three-percent-without-bbr` fails | **none** |
 | Dozens of banks fill the pending table in a stall; old ids in a hostile lane or only in the permanent log | `bugs/few-banks-fill-the-pending-table.md`, `bugs/uncharged-old-ids.md`, `bugs/key-lists-bypass-old-id-limit.md` | **none** |
 | The targets for processor time without AVX-512 | `capacity-cost.md`, `execution-cost.md`. `performance/cost-*` and `capacity-*-nodes` fail there | **none** |
@@ -85,8 +85,8 @@ Both were shown on real processes with a control. The testers' other finds are f
 
 | finding | cause | test |
 |---|---|---|
-| Two full hostile lanes of 7 on one link of 600 Mbit/s made banks wait 12.6 to 15.0 s in five runs of 4fc48404, and 26 s in a longer one. 2780207e waited 3.0 to 3.4 s | **Not explained.** Another model ran the same binary and script, and got 4.3 to 4.7 s in four runs. With `bugs/jitter-hides-hostile-lanes.md` fixed it got 3.0 to 3.3 s in five. At 1,000 Mbit/s, 4fc48404 waited 6.7 to 8.2 s and 2780207e 5.1 to 7.4 s; that was not run again. At 64 Mbit/s the simulator still waits 4.9 s | **none** |
-| In an overload on links of 12 Mbit/s, one bank's requests of 4,000 invented resolutions halve the others' shares: 950 to 1,310 settle, against 2,320 to 2,970 without it and 1,900 to 2,790 on 2780207e | Not confirmed. A resolution now weighs an eighth of what it did, and a request of any size passes a window that is not full. Large requests of transfers were not run | **none** |
+| Two full hostile lanes of 7 on one link of 600 Mbit/s made banks wait 12.6 to 15.0 s in five runs of 4fc48404, and 26 s in a longer one. 2780207e waited 3.0 to 3.4 s | **Not explained.** Another model ran the same binary and script, and got 4.3 to 4.7 s in four runs. With `bugs/jitter-hides-hostile-lanes.md` fixed it got 3.0 to 3.3 s in five. At 1,000 Mbit/s banks still wait 6.7 and 6.8 s, and 5.1 to 8.1 s on 2780207e. At 64 Mbit/s the simulator waits 4.9 s; that test and its sibling lie near their bound | `hostile_lanes_on_downlinks_of_64_mbit_delay_no_real_client_beyond_the_bound` |
+| In an overload on links of 12 Mbit/s, one bank's requests of 4,000 invented resolutions halve the others' shares: 950 to 1,310 settle, against 2,320 to 2,970 without it and 1,900 to 2,790 on 2780207e | A request of any size passes whenever the queue is empty (`prepaid-resolutions.md`). With the old weight beyond 128 resolutions, 66 such requests are ordered instead of 76 to 89. That is **still worse than the 48 of 2780207e**, in one run each, and not traced | `large_requests_of_one_bank_take_at_most_two_shares_of_an_overload` |
 
 ### Leads that nobody has run
 
@@ -96,6 +96,7 @@ Both were shown on real processes with a control. The testers' other finds are f
 - A plan does not merge entries from sources that are damaged in different accounts. A failed rebuild leaks its runs until the next start.
 - The audit waits for `reserved` to be 0 before it reads the statements, which can now precede the last `release` entries.
 - A second timeout makes a peer read 32 whole blocks for a search of certificates, and a walk 256.
+- Bursts may lift a hostile lane to 25,000 to 40,000 operations/s while its limit is 16,384.
 - The limit on the f busiest lanes binds if the banks make one lane twice the mean at 900,000/s.
 
 ## Promises that fixes have narrowed
@@ -103,7 +104,8 @@ Both were shown on real processes with a control. The testers' other finds are f
 - A lane's rate has a ceiling of 131,072 operations/s even while no work queues (C30).
 - While syncs take over 1 s, the rules of P3 count an accepted proposal as ordered, and `deadline` bounds its commit. In a slow cluster a block's 5 s count from when a voter held its digest (C23).
 - After an upgrade under a ledger time that is ahead, transfers with an expiry fail although the clocks are right again (C24).
-- A request of over 16 KiB that a node has read is resent by 1.25 s, not 500 ms (K6). Any request is resent by 1 s while all receipts are slow. Entry nodes that feigned that and then censored cost 1.25 to 1.51 s, against 0.8 s before and a bound of 1.5 s.
+- A request of over 16 KiB that a node has read is resent by 1.25 s, not 500 ms (K6). Any request is resent by 1 s while all receipts are slow. Entry nodes that feigned that and then censored cost 1.26 to 1.44 s, against 0.8 s before and a bound of 1.5 s.
+- Decisions on admitted reservations go ahead of a bank below its fair share, with up to three quarters of a lane. A connection with over 200 messages/s can wait 250 ms per read on a late thread.
 - For 2 s after an outage, late certificates lower no lane's limit.
 
 The work on speed, joining and resumption changed these. A model that wrote none of it listed them.
@@ -207,7 +209,8 @@ Each was judged by a model that did not write the change. The other checks that 
 
 | test | change | another model's verdict |
 |---|---|---|
-| `large_request_that_a_node_has_read_is_resent_by_1_s` | **weaker** by design: it was 500 ms, which still holds for an unread request | not checked |
+| `large_request_that_a_node_has_read_is_resent_by_1_s` | **weaker** by design: it was 500 ms, which still holds for an unread request | weaker |
+| `the_largest_request_fits_*` | its transfer has no extra guards | **weaker**: that is no longer the largest transfer |
 | `slow_cluster_gets_no_copies_once_f_plus_2_nodes_report_congestion` | the nodes report in every pong, and the latency is 1.3 s instead of 900 ms | not checked |
 | `large_requests.rs`; the test of the open window of verification | the first scales `entry_node_bytes_per_s` like its links, and the second sets a wait for the verifiers | not checked |
 | `closed_time_fails_no_chain` | it replaces a test of that chain's rejection | not checked |
@@ -216,19 +219,22 @@ Each was judged by a model that did not write the change. The other checks that 
 | `held_lanes.rs`; `collusion.rs` | stricter: the first counts 5 s later, and three limits fell from 2 s | not checked |
 | the test of the acks' rate in a stall; `only_the_own_lane_counts_against_the_budget` | they follow the new share of a half, and the doubled table | not checked |
 | `overload/one-payee`, which is new | its banks retry, since its first form passed on 2780207e. **Its limit rose** from a guessed 3 s to 5 s after runs of 3.5 and 2.6 s; 2780207e waits 12.8 s | not checked |
-| `each_resolution_counts_against_the_share_of_execution` | one operation per resolution instead of eight | not checked |
+| `each_resolution_counts_against_the_share_of_execution` | one operation instead of eight for each of a request's first 128 resolutions | not checked |
+| `payer_is_charged_for_the_resolution_*`, which is new | it expects 10 to 14 served requests in place of a formula; 50 would show no charge | not checked |
 | `rejoining_node_votes_if_its_missing_blocks_have_no_proof` | it waits 1 s before the restart | accepted; it fails without the fix |
 | `join/site-away-three-seconds` | half of the links, the load and the log | valid, since 2780207e fails it, but **not as strict**: the byte budgets are not halved |
 
 ## Seeds, planted bugs and scenarios
 
-The work on speed followed the runs in this table. It passed 1,200 seeds with the opening of a view, and 3,000 from 4100000 on with the fix of a rejoining node. These were **not run** on it:
+The work on speed followed the runs in this table. It passed 1,200 seeds with the opening of a view, 3,000 from 4100000 on with the fix of a rejoining node, and 400 before the last two changes of the baseline. These were **not run** on it:
 
 - the coalition search, whose moves also lack a partial opening, and the planted bugs beyond a check that their patches apply;
 - `scenarios/watchdog/` on real processes, and the systemd unit under systemd;
 - direct writes of the log on XFS or NFS, or beside a backup;
 - a node with 90 million ids, and four of 13 nodes that return together;
 - the fixes for colluding entry nodes on real processes, `join/*away-three-seconds` after the last changes of the catch-up, and the cost of charging old guards.
+
+Three changes have no test of their own: a bank's share of the prefetch slots, the resolutions' bytes in a node's time to answer, and the resend to f+1 nodes after the longest delay.
 
 | check | commit | result |
 |---|---|---|
