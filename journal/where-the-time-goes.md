@@ -383,3 +383,6 @@ Three alternating pairs at 350,000/s for 12 s. The figures of 2d7b256 are from t
 
 **The questions.** Which resource or limit binds first between 450,000 and 750,000/s on 13 machines of 8 cores, and on which machines? After a site's or the master's power loss, and while the quorum
 comes and goes, which limit holds the backlog? Does each change move that, alternately with release 0.3.0 on the same machines? One host cannot offer these rates to 13 nodes.
+
+**The questions for the last runs.** Does 750,000/s hold for 60 s in each of three runs, and what does release 0.3.0 settle on the same machines? Do the rows for a lost site, a lost master, a flapping quorum and a
+restart at 90% of the capacity hold in three runs? Has the p50 at 250,000/s risen?
