@@ -8,7 +8,9 @@
 
 **Fix.** A transfer that conflicts with a guard is not deferred. It moves no money, so its order does not matter.
 
-**Left.** By reading, a copy whose own time is closed still gets a new one, and then pays if the first's id window has ended. The ledger can record nothing for a closed time.
+A second tester showed that a copy whose own time is closed paid twice too, also before that change. It now gets `similar_id` as well.
+
+**Left.** The ledger can record nothing for a closed time. So that `similar_id` cannot be read by its id, and the copy pays if the bank itself sends it again with a time after the first's id window.
 
 **Cost.** A deferred transfer reads its guards.
 

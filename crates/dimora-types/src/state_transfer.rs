@@ -22,8 +22,8 @@ pub const LEDGER_CHUNK_BYTES: u64 = 1 << 20;
 /// The requests that a node queues for one peer, and the responses. It drops further ones.
 pub const MAX_QUEUED_STATE_MESSAGE_COUNT: usize = 32;
 
-/// A transfer has an id and two guards, and may return another.
-const MAX_REQUEST_KEY_COUNT: usize = 4 * MAX_REQUEST_TRANSFER_COUNT;
+/// A transfer has an id and four guards, and may return another.
+const MAX_REQUEST_KEY_COUNT: usize = 6 * MAX_REQUEST_TRANSFER_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum StateRequest {

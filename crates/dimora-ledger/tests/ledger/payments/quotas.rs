@@ -568,10 +568,30 @@ fn a_closed_time_defers_no_conflict_with_a_guard() {
         transfer
     });
     let similar = CheckConflict(ConflictReason::SimilarId, FirstStatus::Settled);
+    let closed_copy = Transfer {
+        repeat_checks: copy.repeat_checks,
+        ..closed.clone()
+    };
     assert_eq!(
-        extract_statuses(&fixture.send_transfers(1, &[first, closed, copy])),
-        [Settled, Unknown(RecordLimit), similar]
+        extract_statuses(&fixture.send_transfers(1, &[first, closed, copy, closed_copy])),
+        [Settled, Unknown(RecordLimit), similar, similar]
     );
+}
+
+#[test]
+fn the_keys_of_a_full_request_with_four_guards_can_be_sent_to_the_peers() {
+    let fixture = Fixture::new();
+    let transfers = (0..MAX_REQUEST_TRANSFER_COUNT as u128).map(|index| {
+        let guard = |name| Some(Guard::new(name, &index, GuardMode::OnSuccess));
+        let mut transfer = fixture.build_transfer(index + 1, 2, 1);
+        transfer.repeat_checks.guards = ["a", "b"].map(guard);
+        transfer.repeat_checks.extra_guards = ["c", "d"].map(guard);
+        transfer
+    });
+    let operation = Operation::Transfers(transfers.collect());
+    let request = TestCluster::new(4, 2).sign_call(BankId(1), 0, &operation);
+    let keys: RequestKeys = decode(&encode(&list_request_keys(&request))).unwrap();
+    assert_eq!(keys.window_keys.len(), 5 * MAX_REQUEST_TRANSFER_COUNT);
 }
 
 #[test]
