@@ -66,6 +66,12 @@ impl CommitWriter {
         self.end
     }
 
+    /// Returns the offset that [`Self::add_record`] gives to the next record.
+    pub fn get_next_record_offset(&self) -> u64 {
+        self.end + self.written_record_bytes + self.buffer.len() as u64
+    }
+
+    /// The memory that the open commit takes. No file offset follows from it.
     pub fn buffered_bytes(&self) -> usize {
         self.buffer.len()
     }

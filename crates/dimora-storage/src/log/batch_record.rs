@@ -154,8 +154,7 @@ impl BorshSerialize for BatchRecord<'_> {
 impl BatchRecord<'_> {
     /// Returns the payload for the next record of `commits`.
     fn encode_with_table(&self, commits: &CommitWriter, table_bytes: usize) -> io::Result<Vec<u8>> {
-        let payload_offset =
-            commits.written_bytes() + (commits.buffered_bytes() + RECORD_HEADER_BYTES) as u64;
+        let payload_offset = commits.get_next_record_offset() + RECORD_HEADER_BYTES as u64;
         let mut payload = Vec::with_capacity(table_bytes + self.batch.payload_bytes() + 256);
         payload.push(self.flags | FLAG_TABLE);
         payload.resize(1 + table_bytes, 0);

@@ -181,8 +181,7 @@ impl Repairer {
             (self.reader.settings.options.segment_bytes).saturating_mul(MAX_UNPROVED_SEGMENT_COUNT);
         let mut proved_tips: Option<std::vec::IntoIter<Tip>> = None;
         for height in heights.clone() {
-            let size_bytes =
-                appender.commits.written_bytes() + appender.commits.buffered_bytes() as u64;
+            let size_bytes = appender.commits.get_next_record_offset();
             if proved_tips.is_none() && size_bytes > max_unproved_bytes {
                 if self.refuses_large_segments {
                     return Err(RepairError::Oversized(height));

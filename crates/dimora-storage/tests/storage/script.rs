@@ -56,7 +56,12 @@ impl Script {
         upgrade_height: Height,
     ) -> Self {
         let upgrade = (upgrade_height, RuleVersion::V2);
-        Self::generate_until_version(block_count, |_| transfers_per_request, id_window_s, upgrade)
+        Self::generate_until_version(
+            block_count,
+            |_| vec![transfers_per_request; 2],
+            id_window_s,
+            upgrade,
+        )
     }
 
     /// From block 4 on every transfer is undated. An id leaves the id log after about 20 blocks, so
@@ -64,7 +69,7 @@ impl Script {
     pub fn generate_undated(block_count: u64, transfers_per_request: u64) -> Self {
         Self::generate_until_version(
             block_count,
-            |_| transfers_per_request,
+            |_| vec![transfers_per_request; 2],
             2,
             (4, RuleVersion::V4),
         )
@@ -72,12 +77,20 @@ impl Script {
 
     /// `count_transfers` returns the size of the requests at a height.
     pub fn generate_with_sizes(block_count: u64, count_transfers: impl Fn(Height) -> u64) -> Self {
-        Self::generate_until_version(block_count, count_transfers, 3600, (4, RuleVersion::V2))
+        Self::generate_with_requests(block_count, |height| vec![count_transfers(height); 2])
+    }
+
+    /// `list_sizes` returns the transfer count of each request at a height, for at least two requests.
+    pub fn generate_with_requests(
+        block_count: u64,
+        list_sizes: impl Fn(Height) -> Vec<u64>,
+    ) -> Self {
+        Self::generate_until_version(block_count, list_sizes, 3600, (4, RuleVersion::V2))
     }
 
     fn generate_until_version(
         block_count: u64,
-        count_transfers: impl Fn(Height) -> u64,
+        list_sizes: impl Fn(Height) -> Vec<u64>,
         id_window_s: u64,
         (upgrade_height, rule_version): (Height, RuleVersion),
     ) -> Self {
@@ -99,8 +112,8 @@ impl Script {
             } else {
                 rule_version
             };
-            let mut requests: Vec<_> = (0..2)
-                .map(|_| generator.generate_request(&cluster, time, count_transfers(height)))
+            let mut requests: Vec<_> = (list_sizes(height).into_iter())
+                .map(|size| generator.generate_request(&cluster, time, size))
                 .collect();
             if height == 3 {
                 let amount = Money {

@@ -131,3 +131,48 @@ fn damage_to_the_last_copied_batches_is_reported() {
         );
     }
 }
+
+/// Only a read of one request and the verification use a request table, whose checksums cover file offsets.
+#[test]
+fn batches_of_every_record_form_are_readable_after_a_copy_in_steps() {
+    // The first size gives a batch a request table.
+    let sizes = [vec![50; 12], vec![4; 2], vec![1; 6]];
+    let mut script =
+        Script::generate_with_requests(300, |height| sizes[height as usize % 3].clone());
+    script.options.segment_bytes = 20_000;
+    script.options.checkpoint_transfer_count = 1 << 20;
+    script.options.id_memtable_record_count = 1 << 16;
+    let disk = SimulatedDisk::default();
+    let mut store = script.open_store(&disk).unwrap();
+    let (mut step_count, mut copied_height) = (0, 0);
+    for height in 1..=script.last_height() {
+        let group = match height + PENDING_COUNT <= script.last_height() {
+            true => build_group(&script, height),
+            false => script.build_group(height),
+        };
+        store.writer.commit(&group).unwrap();
+        script.execute_block(&mut store, height).unwrap();
+        if !list_files(&disk, ".log.tmp").is_empty() && list_files(&disk, ".log").len() == 1 {
+            (step_count, copied_height) = (step_count + 1, height);
+        }
+    }
+    assert!(step_count >= 3, "{step_count} steps");
+    assert!(copied_height + PENDING_COUNT < script.last_height());
+    store.writer.close().unwrap();
+    drop((store.executor, store.reader));
+
+    for compacts_segments in [false, true] {
+        let store = script.open_store(&disk).unwrap();
+        assert!(!store.recovered.is_damaged && !store.recovered.is_log_damaged);
+        let mut maintenance = Maintenance::new(store.reader.clone(), Retention::KeepAll).unwrap();
+        while compacts_segments && maintenance.process_sealed_segments().unwrap() {}
+        for (height, step) in (1..).zip(&script.steps) {
+            let block = store.reader.read_block(height).unwrap().unwrap();
+            assert_eq!(block.batches[0].digest(), step.block.batches[0].digest());
+        }
+        script.check_reads(&store.reader);
+        assert_eq!(script.repair_store(&store.reader), 0);
+        store.writer.close().unwrap();
+        script.verify_disk(&disk).unwrap();
+    }
+}
