@@ -69,6 +69,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A pause beside a restart after slow syncs (P4) | Not attempted (`bugs/pause-beside-a-restart.md`) | `voter_that_pauses_beside_a_restart_after_slow_syncs_replaces_no_primary` |
 | A frozen primary in the cooldown costs 5.7 s | The price of P4 (`bugs/pause-and-catch-up-in-the-cooldown.md`) | `primary_that_stays_paused_in_the_cooldown_delays_no_bank_by_5_s` |
 | A slow executor in a minimal quorum sets the drain's rate | **Worse than 2780207e**: 7.5 s against 5.0, in one run each (`quorum-baseline.md`) | **none** |
+| A lost site on 13 machines | 2.3, 2.4 and 3.3 s against a target of 3 s (`where-the-time-goes.md`) | **none** |
 | Requests near 2 MB: small banks wait 1.16 s, and 5.6% are copies | A longer wait for their relay let censors hold them for up to 6.7 s (`bugs/large-requests-resent-while-relayed.md`). The simulator has exactly the limit of 5.0%, so any change can flip the test | `large_requests_on_links_with_spare_capacity_are_ordered_once` |
 | An overload on links of 16 Mbit/s | The initial admission window is 0.9 s of the lane, and stays while certificates are late. Not traced. `overload/one-payee` exceeds its 5 s in one run of six (`quorum-baseline.md`) | **none** |
 | 3% of loss without BBR on the nodes | More stripes and more entry nodes left a p99 of 4.6 s or more (`lossy-links.md`). `loss/three-percent-without-bbr` fails | **none** |
