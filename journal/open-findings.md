@@ -12,7 +12,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A false claim of block 1; one snapshot after the other | `resumption.md`, `history-from-peers.md`, `snapshot-join.md` | `false_claim_of_block_1_does_not_keep_a_node_waiting_for_it`, `second_snapshot_keeps_the_index_of_the_first` |
 | A disk turns slow before a late proposal (P4); a silent successor withholds its view change beside a round trip of 9 s (P3) | Holding the backups for unproposed batches too fixed the first, and broke P3 on slow disks (`watchdog-cooldown-gaps.md`) | `voter_whose_disk_turns_slow_before_a_late_proposal_replaces_no_primary`, `silent_successor_that_withholds_its_view_change_beside_a_round_trip_of_9_s_is_replaced_in_time` |
 | The onset of an overload | Small banks wait 1.2 s at twice the capacity, as before the work on speed (`busy-connections.md`, `overload-onset.md`). `overload/threefold-single` fails with 2.7 to 3.0 s, and its median rose from about 480 to 720 ms (`bugs/backlog-held-after-an-outage.md`) | `banks_hear_of_an_overload_within_1_s`, `three_times_the_capacity_spares_small_banks`, `overload_of_batched_transfers_spares_small_banks` |
-| A flapping quorum; banks that return with a backlog | 13 machines at 250,000/s wait 10.5 and 18.6 s, since a period settles less than it is offered (`bugs/backlog-held-after-an-outage.md`, `quorum-baseline.md`). The simulated return needs 2.7 s of execution beside new load | `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
+| A flapping quorum; banks that return with a backlog | 13 machines at 250,000/s wait 8.4 to 10.2 s, since a period settles only just what it is offered (`bugs/backlog-held-after-an-outage.md`, `quorum-baseline.md`). The simulated return needs 2.7 s of execution beside new load | `flapping_partition_delays_no_bank_by_6_s`, `flapping_partition_orders_few_duplicates`, `banks_that_return_with_their_backlog_wait_under_3_s` |
 | A killed import leaves its report's temporary file | An unnamed file that is copied at the commit needed twice the space, and was taken back (`bugs/report-temporary-file.md`) | `killed_import_leaves_no_temporary_file` |
 | A hash resembles a version 7 id | No rule tells it from a real id, and the side that never pays twice wins (`bugs/hash-as-dated-id.md`) | `hash_with_the_bits_of_a_recent_version_7_id_dates_nothing` |
 | A conflict is `PDNG` | `BLCK` means frozen funds, and was undone (`bugs/conflict-status.md`) | `transaction_status_alone_shows_that_a_conflict_is_final` |

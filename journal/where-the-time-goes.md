@@ -386,3 +386,70 @@ comes and goes, which limit holds the backlog? Does each change move that, alter
 
 **The questions for the last runs.** Does 750,000/s hold for 60 s in each of three runs, and what does release 0.3.0 settle on the same machines? Do the rows for a lost site, a lost master, a flapping quorum and a
 restart at 90% of the capacity hold in three runs? Has the p50 at 250,000/s risen?
+
+### Method
+
+13 nodes and 8 banks' machines as before, with `benchmarks.timeline.divide_banks`. The largest bank and the second stand in the master's site, which then has 39% of the load. Each set of machines was new, and **they had three kinds
+of processor**, so only rows of one set compare. The nodes' metrics were read twice a second. One run each unless stated. Each build has several changes; the entries that are named have each change by itself.
+
+| build | machines (stolen) | 750,000/s offered | site lost | master lost | flapping |
+|---|---|---|---|---|---|
+| 2780207e, as a step | Zen 4 (4–8), one at half speed | 566,000 settle in 15 s; p99 12.5 s | 4.9 s | 6.1 s | 26.6 s |
+| b48f1f81 | Zen 4 (1–4) | p99 5.9 and 2.6 s in 15 and 20 s | 2.3 s | 2.3 s | 10.5 s |
+| the same, with a full page cache | Zen 4 (3.5) | 644,000 settle in 60 s; p99 27 s | | | |
+| 6a9f0326 | Zen 4 (5–7) | **all in 45 s; p99 958 ms** | | | 18.6 s |
+| a10354da, two runs | no AVX-512 (2–4) | 459,000 and 471,000 settle in 60 s | | | |
+| ebfb0810 | no AVX-512 (2.5) | | 2.6 s | | |
+| ebfb0810, two runs | Zen 5 (9–12) | all in 60 s; p99 1,737 and 1,061 ms | | | |
+| 486e590 between them | the same (9.7) | 590,000 settle in 25 s; p99 19 s | | | |
+| 1fb3280a, three runs each | the same, two replaced (2–6) | **all in 60 s; p99 473, 489 and 459 ms** | 2.4, **3.3**, 2.3 s | 2.05, 2.09, 2.12 s | **9.7, 8.4, 10.2 s** |
+| 486e590 between them | the same (1–4) | p99 837 and 842 ms in 15 s; later 14 s in 60 s | 4.1, 4.0, 3.8 s | 4.6, 4.5, 4.4 s | 25.4 s, once |
+
+The rates that settle include the ramp. 1fb3280a also held 900,000/s for 60 s, with a p99 of 808 ms. It has the fault of `bugs/copied-batches-get-wrong-request-tables.md`, which closing balances do not show.
+In both runs of ebfb0810 at 750,000/s the starved master handed over by itself, and 486e590's was replaced.
+
+**Much of the step from 450,000/s is the machines.** On these, 486e590 carries 750,000/s for 15 s, and about 720,000/s for 60 s with a growing backlog. What the code gained on equal machines is that this rate lasts,
+at 3.4 cores instead of 4.1 and half the p99. We did not find the rate that 486e590 sustains here.
+
+### What bound, in order
+
+1. **The admission windows.** At first every node refused requests with 1 to 2.6 idle cores. The windows took the jitter of certificates for a queue (`quorum-baseline.md`), and the bound on a node's own checks could not grow.
+2. **Uneven lanes,** of 12,000 to 79,000/s at 450,000/s. A bank of up to 11,000/s used one node. Banks now spread over their region from 2,700/s, and at 750,000/s a site's lanes are within 1.1 to 1.9 times of each other. That was not timed alone.
+3. **Group commits of 100 to 366 ms** on many nodes at once, from the change of segments and from fresh pages of the page cache (`large-commits.md`). We guessed that a full page cache would cure the second. It did not; direct writes did.
+4. **Copies.** Once the latency passed the resend delay of 500 ms, small banks sent samples. The nodes sent 17% more receipts than there were requests, `banks` doubled, and the cluster stayed at 650,000/s.
+5. **Processor time** (`capacity-cost.md`, `execution-cost.md`). Giving the executor's three threads the priority of the votes changed little where signatures exhaust the processors (471,000 against 459,000/s), and is not kept.
+
+### The table
+
+1fb3280a at 750,000/s on the Zen 5 machines, for 45 s from the tenth. **The typical request takes 324 ms, 2.2 times the least time, and the rate is half of what the uplinks allow with even lanes.**
+That limit is about 1.6 million/s: a request is 145 bytes on each of 12 links, and 210 for its receipt.
+
+| 750,000/s | limit, half | half of the nodes | 90% | last | last nodes |
+|---|---|---|---|---|---|
+| received | 20 | 38 / 68 | 52 / 125 | 56 / 228 | 11 (28%), 12 (20%) |
+| stored | 20 | 47 / 78 | 61 / 146 | 69 / 372 | 11 (26%), 3 (15%) |
+| verified, of its verifiers | 20 | 39 / 82 | 64 / 196 | 64 / 196 | 4 (16%), 5 (14%) |
+| certified | 49 | 104 / 184 | 114 / 198 | 119 / 229 | 11 (28%), 3 (17%) |
+| proposed | 74 | 149 / 236 | 165 / 250 | 168 / 283 | 11 (51%), 12 (26%) |
+| committed | 133 | 231 / 319 | 242 / 330 | 247 / 407 | 11 (44%), 12 (17%) |
+| executed | 133 | 257 / 359 | 276 / 408 | 295 / 789 | 5 (26%), 4 (21%), 6 (18%) |
+| f+1 replies at the entry node | 148 | 279 / 399 | | | |
+
+| state | of a machine |
+|---|---|
+| computing | 2.8 to 4.2 cores, or 4.5 µs per transfer: `verify` 0.88, `links` 0.50, `banks` 0.46, `seal` 0.30, `core` 0.29, `execute` 0.28, `prepare` 0.21, `commit` 0.14, the indexes and history 0.33 |
+| sending | 1.3 to 1.9 cores in the tunnel and the kernel; at most 1.2 of 2 Gbit/s, and 0.92 received |
+| on disk | 210 MB/s; a group commit is in flight for 28 to 58% of the time |
+| stolen | 0 to 0.5 cores |
+| waiting | 1.8 to 3.9 cores idle. No thread runs for over 36% of the time |
+
+Nodes 11 and 12 are farthest from the primary. Nodes 4 to 6 need the most processor time for the same work, and execute last.
+
+### What stands in the way
+
+- **A lost site, in one run of three.** All nine nodes must complain. In that run seven did after 1.4 s, and two 0.8 s later with the same measured lag. That is twice the 400 ms which a round gets for 10 s after links have seemed congested.
+  The allowance protects correct primaries (P4), so it stays. That it was the cause is inferred from the times.
+- **Flapping.** After a healing the quorum is back in 0.4 s, over new TCP connections. The first second settles about 50,000 and the second 400,000, against 850,000 in the third, and 4 to 5% are copies. A period thus settles
+  only just the 1.5 million that arrive, and a few requests wait for the next one.
+- **More ids.** From the tenth to the fiftieth second `prepare` grows from 0.16 to 0.26 cores, and the merges from 0.06 to 0.22. No run has filled the window at this rate.
+- **Signatures,** without AVX-512: 3.1 of a node's 5.4 cores.
