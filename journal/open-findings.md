@@ -236,9 +236,10 @@ Each was judged by a model that did not write the change. The other checks that 
 The work on speed followed the runs in this table. It passed 1,200 seeds with the opening of a view, 3,000 from 4100000 on with the fix of a rejoining node, and 400 before the last two changes of the baseline. These were **not run** on it:
 
 - the coalition search, whose moves also lack a partial opening, and the planted bugs beyond a check that their patches apply;
-- `scenarios/watchdog/` on real processes, and the systemd unit under systemd;
+- `scenarios/watchdog/` at its own load. A tester ran 34 of its files at a twentieth or a quarter of it, before the last changes of the pacing: one failed from that scaling, and one missed its stall limit beside a late generator;
+- the systemd unit under systemd;
 - direct writes of the log on XFS or NFS, or beside a backup;
-- a node with 90 million ids, and four of 13 nodes that return together;
+- a node with 90 million ids, and more than three of 13 nodes that return together;
 - the fixes for colluding entry nodes on real processes, `join/*away-three-seconds` after the last changes of the catch-up, and the cost of charging old guards.
 
 Three changes have no test of their own: a bank's share of the prefetch slots, the resolutions' bytes in a node's time to answer, and the resend to f+1 nodes after the longest delay.
