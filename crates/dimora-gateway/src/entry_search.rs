@@ -173,34 +173,51 @@ impl NoticeSearch {
         self.page_index = indexes.end;
         let read_page = |index| read_page_from_end(&self.statement, index);
         let pages = try_join_all(indexes.map(read_page)).await?;
-        let has_empty_page = pages.iter().any(Vec::is_empty);
         let mut notices = Vec::new();
-        for page in pages.into_iter().take_while(|page| !page.is_empty()) {
-            self.unread_count -= page.len() as u64;
-            self.oldest_height = Some(page[0].height);
+        for page in pages {
+            if self.unread_count == 0 {
+                break;
+            }
+            let page = match page {
+                Some(page) => page,
+                None => self.read_oldest_entries().await?,
+            };
+            self.unread_count = self.unread_count.saturating_sub(page.len() as u64);
+            self.oldest_height = page.first().map(|it| it.height).or(self.oldest_height);
             notices.extend(page.into_iter().filter(|entry| {
                 (entry.kind, entry.direction) == (EntryKind::Notice, Direction::Credit)
             }));
         }
-        self.has_ended =
-            has_empty_page || self.unread_count == 0 || self.page_index == MAX_NOTICE_PAGE_COUNT;
+        self.has_ended = self.unread_count == 0 || self.page_index == MAX_NOTICE_PAGE_COUNT;
         Ok(Some(notices))
     }
 
-    /// Returns true if every entry from the block `height` on has been read.
+    /// Returns the unpruned entries of the next page, in which pruning ends, and leaves none unread.
+    async fn read_oldest_entries(&mut self) -> Result<Vec<AccountEntry>, ClientError> {
+        let end = std::mem::take(&mut self.unread_count);
+        let start = end.saturating_sub(MAX_PAGE_ENTRY_COUNT as u64);
+        let start = find_first_unpruned_index(&self.statement, start + 1..end).await?;
+        if start == end {
+            return Ok(Vec::new());
+        }
+        let page = self.statement.read_unpruned_entries(start..end).await?;
+        Ok(page.unwrap_or_default())
+    }
+
+    /// Returns true if every entry from the unpruned block `height` on has been read. Pruned entries
+    /// are older than that block.
     pub fn has_covered(&self, height: Height) -> bool {
         self.unread_count == 0 || self.oldest_height.is_some_and(|it| it < height)
     }
 }
 
-/// The last page has the `index` 0. A page that is pruned, or before the first entry, is empty.
+/// The last page has the `index` 0. Returns `None` if a part of the page is pruned.
 async fn read_page_from_end(
     statement: &StatementReader,
     index: u64,
-) -> Result<Vec<AccountEntry>, ClientError> {
+) -> Result<Option<Vec<AccountEntry>>, ClientError> {
     let page_length = MAX_PAGE_ENTRY_COUNT as u64;
     let end = (statement.account().entry_count).saturating_sub(index * page_length);
     let start = end.saturating_sub(page_length);
-    let page = statement.read_unpruned_entries(start..end).await?;
-    Ok(page.unwrap_or_default())
+    statement.read_unpruned_entries(start..end).await
 }

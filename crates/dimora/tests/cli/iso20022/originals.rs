@@ -175,6 +175,31 @@ fn original_whose_identifiers_cannot_be_read_has_a_status_and_can_be_returned() 
     assert_eq!(payee.send_transaction(&message), "ACSC");
 }
 
+#[test]
+fn return_with_another_identifier_is_refused_beside_pruned_entries() {
+    let fixture = start_cluster_with_pruning_nodes(4);
+    let [payer, payee] = start_gateways(&fixture);
+    execute_command(&fixture, "set-retention --keep-log-mib 0").expect_code(0);
+    let height = send_payment(&fixture);
+    (0..4).for_each(|node| wait_until_pruned(&fixture, node, height));
+    execute_command(&fixture, "set-retention --keep-log-mib 1024").expect_code(0);
+    execute_command(&fixture, "fund --bank bank-1 --amount 50+USD").expect_code(0);
+    // The pruned account is dormant for the first payment, and holds the second.
+    for (number, currency) in [(1, "USD"), (2, "EUR")] {
+        let id = format_id(number);
+        let body = json!({"id": id, "payee": "bank-2", "amount": "10", "currency": currency});
+        payer.post_json("/v1/transfers", &body, 200);
+        let uetr = format_uetr(number);
+        let original = format!("<OrgnlEndToEndId>INV-{number}</OrgnlEndToEndId>{uetr}");
+        let recall = build_recall(&original).replace(">C1<", &format!(">C{number}<"));
+        let original = original + &build_agent("InstdAgt", PAYER) + &quote_amount("EUR", "10");
+        let message = build_return(&format!("R{number}"), &original, "10").replace("EUR", currency);
+        assert_eq!(payee.send_transaction(&message), "RJCT NOOR", "{currency}");
+        assert_eq!(payer.send_transaction(&recall), "ACTC");
+        assert_eq!(payee.send_transaction(&message), "ACSC", "{currency}");
+    }
+}
+
 /// Nothing that the nodes still hold has the identifiers of either payment.
 #[test]
 #[should_panic(expected = "a return that names two pruned payments has settled")]
