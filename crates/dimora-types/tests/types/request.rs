@@ -2,9 +2,8 @@ use dimora_types::*;
 
 use crate::example::*;
 
-#[test]
-fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
-    let largest = Transfer {
+fn build_largest_transfer_with_two_guards() -> Transfer {
+    Transfer {
         payee: BankId(u32::MAX),
         amount: Amount(u64::MAX),
         created_at: Timestamp(u64::MAX),
@@ -17,7 +16,26 @@ fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
             customer_digest: Some(7),
         },
         ..build_transfer()
-    };
+    }
+}
+
+#[test]
+#[should_panic(expected = "the most transfers with four guards exceed MAX_REQUEST_BYTES")]
+fn the_most_transfers_with_four_guards_fit_a_request() {
+    let mut largest = build_largest_transfer_with_two_guards();
+    largest.repeat_checks.extra_guards = largest.repeat_checks.guards;
+    sign_transfers(vec![largest.clone()]).unwrap();
+    let request = sign_transfers(vec![largest; MAX_REQUEST_TRANSFER_COUNT]);
+    let byte_count = request.map(|it| it.encoded_len());
+    assert!(
+        byte_count.as_ref().is_ok_and(|it| *it <= MAX_REQUEST_BYTES),
+        "the most transfers with four guards exceed MAX_REQUEST_BYTES: {byte_count:?}"
+    );
+}
+
+#[test]
+fn the_largest_request_fits_its_limit_a_batch_and_a_frame() {
+    let largest = build_largest_transfer_with_two_guards();
     for count in [1, 127, 128, MAX_REQUEST_TRANSFER_COUNT] {
         let transfers = vec![largest.clone(); count];
         let request = sign_transfers(transfers.clone()).unwrap();

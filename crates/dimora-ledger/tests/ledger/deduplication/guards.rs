@@ -209,6 +209,37 @@ fn a_pending_conflict_takes_no_outcome_from_a_later_writer_of_its_released_guard
 }
 
 #[test]
+#[should_panic(expected = "the conflict stays pending after its first transfer has settled")]
+fn a_conflict_settles_if_its_guard_was_released_and_written_again_in_one_block() {
+    let mut fixture = Fixture::new();
+    let [earlier, first, copy] = [1, 2, 3].map(|id| Transfer {
+        is_two_phase: true,
+        ..build_guarded(&fixture, id, 10, OnSuccess)
+    });
+    assert_eq!(fixture.send_transfer(1, &earlier).status, Pending);
+    let rejection = fixture.build_resolution(build_key(1, 1), Decision::Reject);
+    let operations = [
+        (2, rejection),
+        (1, Operation::Transfers(vec![first.clone()])),
+    ];
+    let requests = operations.map(|(bank, operation)| {
+        (fixture.cluster).sign_request(Submitter::Bank(BankId(bank)), &operation)
+    });
+    let results = extract_results(fixture.execute_block(requests.into()).remove(1));
+    assert_eq!(extract_statuses(&results), [Pending]);
+    let status = fixture.send_transfer(1, &copy).status;
+    assert_eq!(status, build_similar(FirstStatus::Pending));
+    let acceptance = fixture.build_resolution(build_key(1, 2), Decision::Accept);
+    fixture.execute_operation(2, acceptance);
+    assert_eq!(fixture.send_transfer(1, &first).status, Settled);
+    assert_eq!(
+        fixture.send_transfer(1, &copy).status,
+        build_similar(FirstStatus::Settled),
+        "the conflict stays pending after its first transfer has settled"
+    );
+}
+
+#[test]
 fn a_conflict_that_outlasts_a_settled_guard_never_reads_as_rejected() {
     let mut fixture = Fixture::new();
     let [_, mut copy] = send_pending_conflict(&mut fixture, OnSuccess);
