@@ -196,6 +196,8 @@ fn return_with_another_identifier_is_refused_beside_pruned_entries() {
         let message = build_return(&format!("R{number}"), &original, "10").replace("EUR", currency);
         assert_eq!(payee.send_transaction(&message), "RJCT NOOR", "{currency}");
         assert_eq!(payer.send_transaction(&recall), "ACTC");
+        // The first return id keeps its rejection.
+        let message = build_return(&format!("S{number}"), &original, "10").replace("EUR", currency);
         assert_eq!(payee.send_transaction(&message), "ACSC", "{currency}");
     }
 }
