@@ -54,7 +54,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | The conflict of a copy with a closed time is not recorded, so it pays if its bank redates it | The ledger can record nothing for a closed time (`bugs/deferred-copy-pays-twice.md`) | **none** |
 | A decision names only a reused `MsgId` | It has the bytes of one for the later payment (`bugs/reused-id-confirms-expired.md`, with three designs that fail) | `decision_with_only_a_reused_message_id_confirms_nothing_at_another_gateway` |
 | A return states another payment's identifiers where nothing can be compared | It must state the amount. Refusing all such returns would refuse every return of a pruned payment (`bugs/return-names-two-payments.md`) | `return_that_names_two_pruned_payments_of_one_amount_is_refused` |
-| A conflict stays `pending` if its guard was written and released in one block, and later settles | `bugs/conflict-stays-pending.md`. A tester showed it on real processes in 1, 10 and 0 of 20 attempts | **none** |
+| A conflict stays `pending` if its guard was written and released in one block, and later settles | `bugs/conflict-stays-pending.md`. A tester showed it on real processes in 1, 10 and 0 of 20 attempts | `a_conflict_settles_if_its_guard_was_released_and_written_again_in_one_block` |
 | A row that is redated after `created_in_future` is overtaken | Not attempted (`bugs/bulk-order-after-closed-time.md`). By reading | **none** |
 | Readers of 0.3.0 stop at a new query or guard | Only an upgrade step (`bugs/released-readers-stop.md`) | **none** |
 | Headers, outcomes and entries of a pruned ledger after a resumption or a join | Nothing that one node holds proves them (`coverage.md`, `bugs/receipts-after-a-pruned-resumption.md`) | `disasters::pruned_sources`, `node_regains_the_headers_of_its_older_blocks_after_all_peers_have_pruned_block_1`, `lost_entries_of_retained_blocks_are_not_refused_as_pruned` |
@@ -89,7 +89,7 @@ All were shown on real processes. The testers' other finds are fixed. Two furthe
 | Two full hostile lanes of 7 on one link of 600 Mbit/s made banks wait 12.6 to 15.0 s in five runs of 4fc48404, and 26 s in a longer one. 2780207e waited 3.0 to 3.4 s | **Not explained.** Another model ran the same binary and script, and got 4.3 to 4.7 s in four runs. With `bugs/jitter-hides-hostile-lanes.md` fixed it got 3.0 to 3.3 s in five. At 1,000 Mbit/s banks still wait 6.7 and 6.8 s, and 5.1 to 8.1 s on 2780207e. At 64 Mbit/s the simulator waits 4.9 s; that test and its sibling lie near their bound | `hostile_lanes_on_downlinks_of_64_mbit_delay_no_real_client_beyond_the_bound` |
 | In an overload on links of 12 Mbit/s, one bank's requests of 4,000 invented resolutions halve the others' shares: 950 to 1,310 settle, against 2,320 to 2,970 without it and 1,900 to 2,790 on 2780207e | A request of any size passes whenever the queue is empty (`prepaid-resolutions.md`). With the old weight beyond 128 resolutions, 66 such requests are ordered instead of 76 to 89. That is **still worse than the 48 of 2780207e**, in one run each, and not traced | `large_requests_of_one_bank_take_at_most_two_shares_of_an_overload` |
 | Instant payments in bulk calls expire in an overload on 16 Mbit/s: 509 and 480 of 48,000, with a generator up to 3.5 s late, and 20 and 0 of 24,000 at half of that rate, where 2780207e lost 10,649 | By reading, the gateway retries `Overloaded` for 10 s, which is their lifetime. An earlier end of those retries was not tried | **none** |
-| A full bulk to a branch gets 413, which 0.3.0 accepts; 7,427 to 7,677 fit | The extra guards exceed `MAX_REQUEST_BYTES` | **none** |
+| A full bulk to a branch gets 413, which 0.3.0 accepts; 7,427 to 7,677 fit | The extra guards exceed `MAX_REQUEST_BYTES` | `the_most_transfers_with_four_guards_fit_a_request` |
 | Censors hold four requests of 2 MB for 1.59 to 1.99 s in five runs, against a bound of 1.5 s and 0.85 to 1.20 s on 2780207e | By reading, the time for a relay, and then 0.6 s for the copies | **none** |
 | Beside withholding nodes and a slow region, one request of 2 MB every 7 s makes banks wait 1.75 to 2.46 s in three runs, against 1.2 s on 2780207e | By reading, one estimate of the upload time delays the fetches of all lanes | **none** |
 | Twelve requests of 1 MB on 200 Mbit/s take 6.4 and 7.8 s with 27 and 37% of copies, against 5.2 and 4.9 s with 19 and 22% on 2780207e | Probably the bound of 250 ms on the time for a relay | **none** |
