@@ -34,6 +34,18 @@ impl Dispatcher {
         }
     }
 
+    /// Returns the age beyond which the relay delay does not defer `pending`. The copies of concurrent large
+    /// requests share a lane, so they need half of the three resend delays that a censor may cause.
+    /// A correct node has normally answered the first of them by then. A receipt that moves `pending` counts too.
+    pub(crate) fn get_max_relay_age(&self, pending: &PendingRequest) -> Duration {
+        let queue = &self.upload_queue;
+        if queue.started.len() > 1 && queue.progress_at < pending.held_since {
+            self.config.resend_delay * 3 / 2
+        } else {
+            Duration::MAX
+        }
+    }
+
     /// Copies of large requests are costly, so one is resent at a time, and the others move after its receipt.
     /// Returns false if the relay delay has used up the time for that.
     pub(crate) fn is_resent_alone(&self, sequence: u64, pending: &PendingRequest) -> bool {

@@ -214,6 +214,7 @@ impl Dispatcher {
             let has_followers =
                 self.upload_queue.started.len() > 1 && self.is_resent_alone(sequence, pending);
             let max_age = self.config.resend_delay * if has_followers { 3 } else { 4 } / 2;
+            let max_age = max_age.min(self.get_max_relay_age(pending));
             spread_time = spread_time.min(resend_time.max(pending.held_since + max_age));
         }
         let is_late = now >= spread_time;

@@ -80,7 +80,8 @@ impl Dispatcher {
     /// Returns the time from which `pending` is overdue. A slow latency includes the time to relay a large request.
     pub(crate) fn get_resend_time(&self, sequence: u64, pending: &PendingRequest) -> Duration {
         let base_delay = self.first_resend_delay.min(self.config.resend_delay);
-        let relayed_delay = base_delay + self.get_relay_delay(sequence, pending);
+        let relayed_delay = (base_delay + self.get_relay_delay(sequence, pending))
+            .min(self.get_max_relay_age(pending));
         pending.held_since + relayed_delay.max(self.first_resend_delay)
     }
 }

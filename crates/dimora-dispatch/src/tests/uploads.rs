@@ -130,6 +130,48 @@ fn censoring_entry_nodes_hold_a_burst_of_large_requests_at_most_1500_ms() {
     }
 }
 
+/// Correct nodes need 600 ms for these, as real ones do for four requests of 2 MB.
+#[test]
+fn censoring_entry_nodes_leave_time_for_the_copies_of_concurrent_large_requests() {
+    for request_count in 2..=RESEND_WINDOW {
+        let mut model = create_default_model();
+        model.run(3000, 9);
+        model.run(1000, 0);
+        model.results.clear();
+        model.latency = Duration::from_millis(600);
+        model.modes[..4].fill(Mode::Censoring);
+        run_bulk_requests(&mut model, request_count, 8192);
+        assert_eq!(model.count_receipts(), request_count);
+        let wait = model.get_longest_wait();
+        assert!(
+            wait <= Duration::from_millis(1500),
+            "{request_count} censored requests wait {wait:?}"
+        );
+    }
+}
+
+/// The receipt of the first request makes the others look as if they waited behind it in the lane.
+#[test]
+#[should_panic(expected = "the censored requests wait")]
+fn censor_that_orders_one_large_request_holds_the_others_at_most_1500_ms() {
+    let mut model = create_default_model();
+    model.run(3000, 9);
+    model.run(1000, 0);
+    model.results.clear();
+    model.latency = Duration::from_millis(600);
+    let request = model.create_bulk_request(8192);
+    model.submit(request);
+    model.run(100, 0);
+    model.modes[..4].fill(Mode::Censoring);
+    run_bulk_requests(&mut model, 3, 8192);
+    assert_eq!(model.count_receipts(), 4);
+    let wait = model.get_longest_wait();
+    assert!(
+        wait <= Duration::from_millis(1500),
+        "the censored requests wait {wait:?}"
+    );
+}
+
 /// The node orders all other requests at once.
 #[test]
 fn receipts_of_other_large_requests_give_a_censor_no_time() {
