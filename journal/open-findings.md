@@ -70,7 +70,7 @@ bug has an entry in `bugs/`. This entry lists what is open; `docs/known-issues.m
 | A frozen primary in the cooldown costs 5.7 s | The price of P4 (`bugs/pause-and-catch-up-in-the-cooldown.md`) | `primary_that_stays_paused_in_the_cooldown_delays_no_bank_by_5_s` |
 | A slow executor in a minimal quorum sets the drain's rate | **Worse than 2780207e**: 7.5 s against 5.0, in one run each (`quorum-baseline.md`) | **none** |
 | A lost site on 13 machines | 2.3, 2.4 and 3.3 s against a target of 3 s (`where-the-time-goes.md`) | **none** |
-| Requests near 2 MB: small banks wait 1.16 s, and 5.6% are copies | A longer wait for their relay let censors hold them for up to 6.7 s (`bugs/large-requests-resent-while-relayed.md`). The simulator has exactly the limit of 5.0%, so any change can flip the test | `large_requests_on_links_with_spare_capacity_are_ordered_once` |
+| Requests near 2 MB: small banks wait 0.9 to 1.3 s, and 8 to 17% are copies | A longer wait for their relay let censors hold them for up to 6.7 s (`bugs/large-requests-resent-while-relayed.md`). The simulator has exactly the limit of 5.0%, so any change can flip the test | `large_requests_on_links_with_spare_capacity_are_ordered_once` |
 | An overload on links of 16 Mbit/s | The initial admission window is 0.9 s of the lane, and stays while certificates are late. Not traced. `overload/one-payee` exceeds its 5 s in one run of six (`quorum-baseline.md`) | **none** |
 | 3% of loss without BBR on the nodes | More stripes and more entry nodes left a p99 of 4.6 s or more (`lossy-links.md`). `loss/three-percent-without-bbr` fails | **none** |
 | Dozens of banks fill the pending table in a stall; old ids in a hostile lane or only in the permanent log | `bugs/few-banks-fill-the-pending-table.md`, `bugs/uncharged-old-ids.md`, `bugs/key-lists-bypass-old-id-limit.md` | **none** |
@@ -90,7 +90,8 @@ All were shown on real processes. The testers' other finds are fixed. Two furthe
 | In an overload on links of 12 Mbit/s, one bank's requests of 4,000 invented resolutions halve the others' shares: 950 to 1,310 settle, against 2,320 to 2,970 without it and 1,900 to 2,790 on 2780207e | A request of any size passes whenever the queue is empty (`prepaid-resolutions.md`). With the old weight beyond 128 resolutions, 66 such requests are ordered instead of 76 to 89. That is **still worse than the 48 of 2780207e**, in one run each, and not traced | `large_requests_of_one_bank_take_at_most_two_shares_of_an_overload` |
 | Instant payments in bulk calls expire in an overload on 16 Mbit/s: 509 and 480 of 48,000, with a generator up to 3.5 s late, and 20 and 0 of 24,000 at half of that rate, where 2780207e lost 10,649 | By reading, the gateway retries `Overloaded` for 10 s, which is their lifetime. An earlier end of those retries was not tried | **none** |
 | A full bulk to a branch gets 413, which 0.3.0 accepts; 7,427 to 7,677 fit | The extra guards exceed `MAX_REQUEST_BYTES` | `the_most_transfers_with_four_guards_fit_a_request` |
-| Censors hold four requests of 2 MB for 1.59 to 1.99 s in five runs, against a bound of 1.5 s and 0.85 to 1.20 s on 2780207e | By reading, the time for a relay, and then 0.6 s for the copies | **none** |
+| A censor that orders the first of several large requests holds the others for 1.65 s in the model, against a bound of 1.5 s; more than four concurrent ones can exceed it too | Closing the first gave 26% of copies in the simulator (`bugs/large-requests-resent-while-relayed.md`) | `censor_that_orders_one_large_request_holds_the_others_at_most_1500_ms`; **none** |
+| The testbed's closing read got "starting or catching up" from all nodes, in two runs | Not traced. Both builds had the fault of `bugs/copied-batches-get-wrong-request-tables.md`, which fails reads of history | **none** |
 | Beside withholding nodes and a slow region, one request of 2 MB every 7 s makes banks wait 1.75 to 2.46 s in three runs, against 1.2 s on 2780207e | By reading, one estimate of the upload time delays the fetches of all lanes | **none** |
 | Twelve requests of 1 MB on 200 Mbit/s take 6.4 and 7.8 s with 27 and 37% of copies, against 5.2 and 4.9 s with 19 and 22% on 2780207e | Probably the bound of 250 ms on the time for a relay | **none** |
 | 40 returns with an unknown `EndToEndId` take 13.3 s, against 1.4 s on 4fc48404, in one run each | The search for a recall no longer stops at the payment (`bugs/recall-search-too-narrow.md`) | **none** |
